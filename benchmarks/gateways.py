@@ -18,8 +18,9 @@ from scipy.spatial import cKDTree
 
 from icestake.engines.sim import run_sim
 from icestake.field.survey import Survey as FieldSurvey
-from icestake.office.folder import add_rows, open_office, read_parts
+from icestake.office.folder import adding, open_office
 from icestake.office.intake import TABLES
+from icestake.office.tables import read_parts
 from icestake.record.check import check_runs
 from icestake.stake.ports import DAY_S
 from icestake.world.builtin import Layout, sites, survey
@@ -105,7 +106,8 @@ def as_known(scenario: Scenario, office: Path, t_s: float, out: Path) -> Path:
     open_office(out, scenario)
     for name, schema in TABLES.items():
         rows = pa.concat_tables([schema.empty_table(), *read_parts(office, name)])
-        add_rows(out, {name: rows.filter(rows[schema.names[-1]].to_numpy() <= t_s)})
+        with adding(out) as tables:
+            tables.add(name, rows.filter(rows[schema.names[-1]].to_numpy() <= t_s))
     return out
 
 

@@ -13,9 +13,9 @@ import pytest
 from icestake.engines.device import collection
 from icestake.engines.device.outlets import Outlets
 from icestake.field.survey import Survey
-from icestake.office import folder
 from icestake.office.intake import TABLES
 from icestake.office.spool import Arrival, Label, Spool
+from icestake.office.tables import Tables
 from icestake.record.alarms import standing_alarms
 from icestake.record.reader import Record
 from icestake.stake.ports import DAY_S, Alarm, Ellipse, Estimate, Reading, address
@@ -80,7 +80,7 @@ def test_any_order_and_any_repeat_give_the_same_rows(desk):
 @pytest.mark.parametrize("writes", range(8))
 def test_no_receipt_is_left_until_every_row_is_synced(desk, monkeypatch, writes):
     parcels = parcel(READINGS), desk.report(1000, Alarm(B, "opening", True))
-    spool, write, left = desk.gateway("west", 0, 200_000.0, *parcels), folder._write, iter(range(writes))
+    spool, write, left = desk.gateway("west", 0, 200_000.0, *parcels), Tables._write, iter(range(writes))
 
     def dying(*arguments):
         if next(left, None) is None:
@@ -88,7 +88,7 @@ def test_no_receipt_is_left_until_every_row_is_synced(desk, monkeypatch, writes)
         write(*arguments)
 
     with monkeypatch.context() as patch:
-        patch.setattr(folder, "_write", dying)
+        patch.setattr(Tables, "_write", dying)
         assert desk.take("west").exit_code
     assert spool.new_receipts() == []
     assert desk.take("west").exit_code == desk.take("west", out="calm").exit_code == 0

@@ -1,13 +1,16 @@
 """The uplinks of an emulated run's gateways: their parcels go into RUN/office/, and receipts come back."""
 
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 
-from icestake.office.folder import add_rows, open_office
+from icestake.errors import UserError
+from icestake.office.folder import adding, open_office
 from icestake.office.intake import Intake
 from icestake.office.spool import Arrival, Label
 from icestake.stake.ports import StakeConfig
 from icestake.storage.collected import OFFICE
+from icestake.world.run_folder import RUN_FILE
 from icestake.world.scenario import Scenario
 
 IMPORT_ROUNDS = 30
@@ -23,9 +26,10 @@ class Backhaul:
         self._intake, self._most_unwritten = Intake(ids), most_unwritten
         self._office, self._ids, self._every_s = run / OFFICE, ids, IMPORT_ROUNDS * scenario.round_s
         self._waiting: dict[Label, list[Arrival]] = {}
-        self._due_s = 0.0
+        self._due_s, self._scenario = 0.0, scenario
         if scenario.stakes.gateway is not None:
-            open_office(self._office, scenario)
+            with suppress(UserError):  # stakes run without it, and `flush` says what is wrong
+                open_office(self._office, scenario)
 
     def take(self, gateway: StakeConfig, t_s: float, parcels: Sequence[bytes]) -> None:
         self._waiting.setdefault(Label.of(gateway), []).extend(Arrival(t_s, parcel) for parcel in parcels)
@@ -45,7 +49,11 @@ class Backhaul:
         """Writes all that has been imported."""
         intake, self._intake = self._intake, Intake(self._ids)
         if len(intake):
-            add_rows(self._office, intake)
+            if not (self._office / RUN_FILE).exists():
+                open_office(self._office, self._scenario)
+            with adding(self._office) as tables:
+                for name, rows in intake.tables().items():
+                    tables.add(name, rows)
 
     def close(self) -> None:
         self._take_in()

@@ -16,14 +16,15 @@ from icestake.errors import UserError, noted_in
 from icestake.files import write_whole
 from icestake.office import spool
 from icestake.office.fetched import read_crew_list, read_stake_disk, refuse_other_survey
-from icestake.office.folder import add_rows, count_rows, locked, open_office, read_parts
+from icestake.office.folder import adding, locked, open_office
 from icestake.office.intake import TABLES, Intake
-from icestake.record.office_parts import is_office, refuse_lost_parts
+from icestake.office.tables import read_parts
+from icestake.record.office_parts import Count, as_text, is_office, parsed, read_counts, refuse_lost_parts, shortfalls
 from icestake.storage.salvage import named_owner
 from icestake.world.run_folder import RUN_FILE, load_run_scenario, read_run
 from icestake.world.scenario import Scenario
 
-_DONE_FILE = "imported.json"  # the digests of the files of parcels that are in the folder, and its parts' sizes then
+_DONE_FILE = "imported.json"  # the digests of the files of parcels that are in the folder, and its counts then
 _MISDATED_FILE = "misdated.txt"
 _BATCH_ROWS = 200_000
 
@@ -46,6 +47,7 @@ def import_sources(sources: Sequence[Path], scenario: Scenario, out: Path) -> Im
         if len(work.intake) >= _BATCH_ROWS:
             work.commit()
     work.commit()
+    problems += dict.fromkeys(shortfalls(out, read_counts(out)).values())
     return Imported(work.files, work.receipts, problems)
 
 
@@ -80,7 +82,7 @@ class _Import:
         self._scenario, self._out, self._problems = scenario, out, problems
         self._ids = dict(zip(scenario.addresses.tolist(), scenario.stakes.ids, strict=True))
         self.intake, self.files, self.receipts = Intake(self._ids, _misdated(out)), 0, 0
-        self._done = _done(out)
+        self._done, self._counts = _done(out)
         self._is_real = False
         self._due: dict[Path, list[bytes]] = {}  # receipts
 
@@ -116,11 +118,14 @@ class _Import:
         """Rows first, receipts after: a kill in between only has the same parcels read again."""
         if self._is_real and not read_run(self._out)["is_real"]:
             open_office(self._out, self._scenario, is_real=True)
-        add_rows(self._out, self.intake)
+        with adding(self._out, self._counts) as tables:
+            for name, rows in self.intake.tables().items():
+                tables.add(name, rows)
+        self._counts = tables.counts
         with locked(self._out):
             if not self.intake.misdated <= (known := _misdated(self._out)):
                 write_whole(self._out / _MISDATED_FILE, "\n".join(sorted(known | self.intake.misdated)).encode())
-            done = {"files": sorted(self._done), "sizes": _sizes(self._out)}
+            done = {"files": sorted(self._done), "counts": as_text(self._counts), "misdated": len(self.intake.misdated)}
             write_whole(self._out / _DONE_FILE, json.dumps(done).encode())
         for path, codes in self._due.items():
             try:
@@ -157,24 +162,22 @@ class _Import:
                 named = {
                     each for end in {"stake", "about", "b"} & {*rows.column_names} for each in rows[end].to_pylist()
                 }
-                if strangers := named - self._scenario.stakes.index.keys():
+                if strangers := named - self._scenario.stakes.index.keys() - {None}:
                     raise UserError(f"{path} names the stake {min(strangers)!r}, which {self._scenario.name} lacks")
-                add_rows(self._out, {name: rows})
+                with adding(self._out) as tables:
+                    tables.add(name, rows)
                 self.files += 1
         refuse_lost_parts(path)
 
 
-def _done(out: Path) -> set[str]:
+def _done(out: Path) -> tuple[set[str], set[Count]]:
     """None count if a part has shrunk since, as when it is put back from a backup. Every file is then read again."""
-    with suppress(OSError, ValueError, TypeError, KeyError):
-        done, sizes = json.loads((out / _DONE_FILE).read_bytes()), _sizes(out)
-        if all(sizes.get(name, 0) >= size for name, size in done["sizes"].items()):
-            return set(done["files"])
-    return set()
-
-
-def _sizes(out: Path) -> dict[str, int]:
-    return count_rows(out) | {_MISDATED_FILE: len(_misdated(out))}
+    with suppress(OSError, ValueError, TypeError, KeyError, AttributeError):
+        done = json.loads((out / _DONE_FILE).read_bytes())
+        counts = parsed(done["counts"].splitlines())
+        is_whole = len(_misdated(out)) >= done["misdated"] and not shortfalls(out, counts | read_counts(out))
+        return set(done["files"] if is_whole else ()), counts
+    return set(), set()
 
 
 def _misdated(out: Path) -> set[str]:

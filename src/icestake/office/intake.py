@@ -18,16 +18,22 @@ RESTART = "restart"  # a kind of row in `reported/`
 _MOST_AHEAD_S = 3600.0  # a report that is dated so long after it arrived was made by a wrong clock
 _RECEIVED = pa.field("received_s", pa.float64())  # null unless it came by a gateway
 _GATEWAY = pa.field("gateway", pa.string())
+_SERIAL = pa.field("serial", pa.int64())  # of a stake's newest news. Null in an estimate that vouches for nothing
+_ITEM = ("of_s", pa.float64()), ("about", pa.string()), ("kind", pa.string())
 _REPORTED = [column for column in SCHEMAS["estimates"] if column.name != "next_s"]  # reports come more seldom
 TABLES = {
     "reported": SCHEMAS["alarms"].append(_RECEIVED),
     "acks": SCHEMAS["acks"].append(_RECEIVED),
     "collected": HELD.append(_RECEIVED.with_name("collected_s")),
+    "conflicts": HELD.append(_RECEIVED.with_name("collected_s")),
+    "news": pa.schema(
+        [("t_s", pa.float64()), ("stake", pa.string()), _SERIAL, ("is_first", pa.bool_()), *_ITEM, _RECEIVED]
+    ),
     "fixes": pa.schema(
         [("t_s", pa.float64()), ("stake", pa.string()), ("x", pa.float64()), ("y", pa.float64()), _RECEIVED]
     ),
     "uncollected": SCHEMAS["uncollected"].append(_RECEIVED),
-    "estimates": pa.schema([*_REPORTED, ("complete", pa.bool_()), _GATEWAY, _RECEIVED]),
+    "estimates": pa.schema([*_REPORTED, ("complete", pa.bool_()), _SERIAL, _GATEWAY, _RECEIVED]),
     "renewals": pa.schema([("t_s", pa.float64()), ("entry", pa.int64()), _GATEWAY, _RECEIVED]),
 }
 
@@ -74,8 +80,6 @@ class Intake:
             held = held_table([(self._ids[each.a], [each]) for each in self._readings], self._ids)
             received_s = pa.array(self._readings_s, pa.float64())
             tables["collected"] = held.append_column("collected_s", received_s)
-            acks = held.set_column(held.column_names.index("t_s"), "t_s", held["last_s"])
-            tables["acks"] = acks.append_column(_RECEIVED, received_s).select(TABLES["acks"].names)
         return tables
 
     @cached_property
@@ -116,7 +120,7 @@ class Intake:
                     debut, {"t_s": debut.t_s, "stake": self._ids[named[0]], "received_s": received_s}, label.stake
                 )
             return True
-        if parcel[0] not in (parcels.FIX, parcels.REPORT, parcels.BOOT, parcels.ALARMS):
+        if parcel[0] not in (parcels.FIX, parcels.REPORT, parcels.BOOT, parcels.ALARMS, parcels.ITEMS):
             raise ValueError("an unknown kind of parcel")
         if not self._knows(origin := parcels.origin_of(parcel)):
             return False
@@ -125,22 +129,28 @@ class Intake:
         if parcel[0] == parcels.FIX:
             rows["fixes"].append(common | parcels.unpack_fix(parcel)._asdict())
             return True
-        common["t_s"], alarms = parcels.unpack_alarms(parcel)
+        common["t_s"], items = parcels.unpack_items(parcel)
         if self._is_misdated(parcel, common["t_s"], received_s, latest_s):
             return False
-        if parcel[0] != parcels.ALARMS:
+        if parcel[0] in (parcels.REPORT, parcels.BOOT):
             self._add_report(
                 parcels.unpack_report(parcel, label.model), common, None if received_s is None else label.stake
             )
-        known = [alarm for alarm in alarms if self._knows(alarm.about)]
-        rows["reported"] += [common | alarm._asdict() | {"about": self._ids[alarm.about]} for alarm in known]
-        return len(known) == len(alarms)
+        known = [item for item in items if self._knows(item.about)]
+        alarms = [item for item in known if item.kind != parcels.READ]
+        rows["reported"] += [common | alarm._asdict() | {"about": self._ids[alarm.about]} for alarm in alarms]
+        serial, is_first = parcels.serial_of(parcel)
+        rows["news"] += [
+            common | {"serial": serial, "is_first": is_first, "of_s": t_s, "about": self._ids.get(about), "kind": kind}
+            for t_s, about, kind, raised in items
+            if serial and (raised or parcel[0] == parcels.ITEMS)
+        ]
+        return len(known) == len(items)
 
     def _add_report(self, report: parcels.Report, common: dict[str, Any], gateway: str | None) -> None:
         rows = self._rows
-        rows["estimates"].append(
-            common | report.estimate.as_row() | {"complete": report.is_complete, "gateway": gateway}
-        )
+        word = {"complete": report.is_complete, "serial": report.serial if report.is_complete else None}
+        rows["estimates"].append(common | report.estimate.as_row() | word | {"gateway": gateway})
         if report.fill is not None:
             rows["uncollected"].append(common | {"share": report.fill})
         if report.is_boot:

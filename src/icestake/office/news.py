@@ -8,8 +8,8 @@ import pyarrow as pa
 from scipy.sparse.csgraph import connected_components
 from scipy.spatial import cKDTree
 
-from icestake.office.folder import read_parts
 from icestake.office.intake import TABLES
+from icestake.office.tables import read_parts
 from icestake.record.alarms import standing_alarms
 from icestake.record.run import Run
 from icestake.stake.ports import DAY_S

@@ -3,6 +3,7 @@
 import numpy as np
 import pyarrow as pa
 
+from icestake.office.accounts import Accounts
 from icestake.record.tables import ELLIPSE
 from icestake.stake.ports import address
 from icestake.stake.uplink.renewals import FRESH_S, TICK_S, name_of, resolve
@@ -10,8 +11,8 @@ from icestake.stake.uplink.renewals import FRESH_S, TICK_S, name_of, resolve
 _AGES_S = 2.0**33  # more than any parcel's time, so that a stake and a time make one sortable number
 
 
-def renewed_estimates(renewals: pa.Table, reports: pa.Table) -> pa.Table:
-    """In the schema of `reports`. A renewal that fits no stake's report, or those of two, gives none."""
+def renewed_estimates(renewals: pa.Table, reports: pa.Table, accounts: Accounts | None = None) -> pa.Table:
+    """In the schema of `reports`. A renewal that fits no stake's report and news, or those of two, gives none."""
     reports = reports.sort_by([("stake", "ascending"), ("t_s", "ascending")])
     of_renewal, of_report, addresses = _candidates(renewals, reports)
     renewals, reports = renewals.take(of_renewal), reports.take(of_report)
@@ -29,11 +30,13 @@ def renewed_estimates(renewals: pa.Table, reports: pa.Table) -> pa.Table:
         "slack_m": read.slack_m,
         "region": pa.ListArray.from_arrays(np.arange(len(t_s) + 1, dtype=np.int32), circles),
         "complete": np.ones(len(t_s), bool),
+        "serial": read.serial,
         "gateway": renewals["gateway"],
         "received_s": renewals["received_s"],
     }
-    fits = np.bincount(of_renewal, read.is_sealed)[of_renewal]
-    return pa.table(columns).cast(reports.schema).filter(read.is_sealed & (fits == 1))
+    is_sealed = accounts.answer_for(reports["stake"], t_s, read.serial) if accounts else read.serial == 0
+    fits = np.bincount(of_renewal, is_sealed)[of_renewal]
+    return pa.table(columns).cast(reports.schema).filter(is_sealed & (fits == 1))
 
 
 def _candidates(renewals: pa.Table, reports: pa.Table) -> tuple[np.ndarray, np.ndarray, np.ndarray]:

@@ -1,32 +1,133 @@
-"""What marks an office's folder, and its list of parts, by which a lost one is noticed."""
+"""What marks an office's folder, and the counts by which a part that is lost or older than the rest is noticed.
 
-from collections.abc import Sequence
+The list of parts counts the rows of each. Since that list may be the old one, each part of estimates/ also counts the
+readings and alarms that it came after, and alarms/ those that it was made of.
+"""
+
+import zlib
+from collections.abc import Iterable
 from pathlib import Path
+from typing import NamedTuple
 
-from icestake.errors import UserError
-from icestake.files import write_whole
-from icestake.world.run_folder import read_run
+import numpy as np
+import pyarrow as pa
 
-ENGINE = "office"
-LIST_FILE = "parts.txt"
+from icestake.errors import UserError, noted_in
+from icestake.files import listed, write_whole
+from icestake.storage import parquet
+from icestake.world.run_folder import RUN_FILE, read_run
+
+ENGINE, FORMAT = "office", 2  # the list of format 1 has only names, and is not there until it has one
+LIST_FILE, ALARMS_PART = "parts.txt", "alarms/all.parquet"
+_FOLLOWS = {"estimates": ("reported/", "acks/", "collected/"), "alarms": ("reported/",)}
+_KEY = "icestake.office"
+
+
+class Count(NamedTuple):
+    """A part has had so many rows up to that time. Later ones do not make up for any of those."""
+
+    part: str
+    rows: int = 0
+    until_s: float = 0.0
+
+    @classmethod
+    def of(cls, part: str, rows: pa.Table) -> "Count":
+        return cls(part, len(rows), float(rows["t_s"].to_numpy().max(initial=0.0)))
+
+    def is_met_by(self, rows: pa.Table) -> bool:
+        return bool(np.sum(rows["t_s"].to_numpy() <= self.until_s) >= self.rows)
 
 
 def is_office(run: Path) -> bool:
     return read_run(run).get("engine") == ENGINE
 
 
-def list_parts(office: Path, parts: Sequence[Path]) -> None:
-    known, names = _listed(office), {each.relative_to(office).as_posix() for each in parts}
-    if not names <= known:
-        write_whole(office / LIST_FILE, "".join(f"{name}\n" for name in sorted(known | names)).encode())
-
-
 def refuse_lost_parts(office: Path) -> None:
-    for name in sorted(_listed(office)):
-        if not (office / name).exists():
-            raise UserError(f"{office / name} is missing; put it back, or import every source into a new folder")
+    for problem in shortfalls(office, read_counts(office)).values():
+        raise UserError(problem)
 
 
-def _listed(office: Path) -> set[str]:
+def read_counts(office: Path, problems: list[str] | None = None) -> set[Count]:
+    """A file that cannot be read is refused, or else named in `problems`."""
+    counts: set[Count] = set()
+    with noted_in(problems):
+        counts = _listed(office)
+    lines: set[str] = set()
+    for path in listed(office / "estimates", "*.parquet"):
+        with noted_in(problems):
+            lines.update(_followed(path))
+    return counts | parsed(lines)
+
+
+def shortfalls(office: Path, counts: Iterable[Count]) -> dict[Count, str]:
+    """The counts that the folder does not meet, each with what to tell the user."""
+    found, made_of = {}, None
+    for count in sorted(counts):
+        path = office / count.part
+        try:
+            is_met = path.exists() and _meets(path, count)
+            if is_met and count.rows and count.part.startswith(_FOLLOWS["alarms"]):
+                if (path := office / ALARMS_PART).exists() and made_of is None:
+                    made_of = {each.part: each.rows for each in parsed(_followed(path))}
+                is_met = (made_of or {}).get(count.part, 0) >= count.rows
+        except UserError as error:
+            found[count] = str(error)
+            continue
+        if not path.exists():
+            found[count] = f"{path} is missing; put it back, or import every source into a new folder"
+        elif not is_met:
+            found[count] = (
+                f"{path} lacks rows that the office once had, as when a copy or a restore is unfinished; copy the "
+                "folder again, whole, or import every source again, if need be into a new folder"
+            )
+    return found
+
+
+def write_list(office: Path, counts: Iterable[Count]) -> None:
+    content = as_text(counts).encode()
+    write_whole(office / LIST_FILE, content + _end_of(content))
+
+
+def footer(part: str, counts: Iterable[Count]) -> dict[str, str]:
+    tables = _FOLLOWS.get(part.partition("/")[0])
+    return {_KEY: as_text(each for each in counts if each.part.startswith(tables))} if tables else {}
+
+
+def as_text(counts: Iterable[Count]) -> str:
+    return "".join(f"{part} {rows} {until_s!r}\n" for part, rows, until_s in sorted(counts))
+
+
+def parsed(lines: Iterable[str]) -> set[Count]:
+    return {Count(part, int(rows), float(until_s)) for part, rows, until_s in map(str.split, lines)}
+
+
+def _meets(path: Path, count: Count) -> bool:
+    if not count.rows:
+        return True
+    with parquet.reading(path) as file:
+        times = file.metadata.row_group(0).column(file.schema.names.index("t_s")).statistics
+        if file.num_row_groups == 1 and times and times.has_min_max and times.max <= count.until_s:
+            return file.metadata.num_rows >= count.rows
+        return count.is_met_by(file.read(["t_s"], use_threads=False))
+
+
+def _followed(path: Path) -> list[str]:
+    with parquet.reading(path) as file:
+        return (file.metadata.metadata or {}).get(_KEY.encode(), b"").decode().splitlines()
+
+
+def _listed(office: Path) -> set[Count]:
     path = office / LIST_FILE
-    return set(path.read_text("utf-8", "replace").split()) if path.exists() else set()
+    try:
+        content = path.read_bytes().replace(b"\r", b"") if path.exists() else b""
+    except OSError as error:
+        raise UserError(f"{path} cannot be read: {error.strerror}") from error
+    if content.endswith(_end_of(lines := content[: -len(_end_of(b""))])):
+        return parsed(lines.decode().splitlines())
+    if (office / RUN_FILE).exists() and "format" in read_run(office):
+        raise UserError(f"{path} is missing or damaged; put it back, or import every source into a new folder")
+    return set(map(Count, content.decode("utf-8", "replace").replace("\0", "?").split()))
+
+
+def _end_of(content: bytes) -> bytes:
+    return b"end %08x\n" % zlib.crc32(content)

@@ -30,13 +30,13 @@ def open_record(
     missing, written = missing_parts(runs, tables), claims(runs, tables)  # first: a running record only grows
     if current:
         refuse_torn(runs, current)
+    if is_office(runs[0]):
+        for office in runs:
+            refuse_lost_parts(office)
     record = Record(runs, ids, sheet)
     for claim in short_parts(record, written):
         raise UserError(
             f"{claim.table}/{claim.part}.parquet lacks rows that the run wrote to it, as when it was made in a copy "
             "of the running folder; copy the folder again, whole"
         )
-    if is_office(runs[0]):
-        for office in runs:
-            refuse_lost_parts(office)
     return Opened(record, missing)

@@ -52,13 +52,19 @@ class Departures:
         for peer in self._links.keys() - self._found.keys():
             self._found[peer] = list(self._departures(peer, self._links[peer]))
         found = [each for of_link in self._found.values() for each in of_link]
-        return {
-            reading: reading.t_s == one.to_s
-            for one in found
-            if one.is_enough or any(o.peer != one.peer and o.from_s < one.to_s and one.from_s < o.to_s for o in found)
-            for reading in self._links[one.peer]
-            if one.to_s <= reading.t_s <= one.to_s + _WATCHED_S
-        }
+        hurried: dict[Reading, bool] = {}
+        for one in found:
+            is_seconded = any(o.peer != one.peer and o.from_s < one.to_s and one.from_s < o.to_s for o in found)
+            if one.is_enough or is_seconded:
+                link = self._links[one.peer]
+                later = [each for each in link if each.t_s > one.to_s]
+                shown = [each for each in link if each.t_s in (one.from_s, one.to_s)] + later[: not is_seconded]
+                watched = (each for each in later if each.t_s <= one.to_s + _WATCHED_S)
+                hurried = dict.fromkeys(watched, False) | hurried | dict.fromkeys(shown, True)
+        return hurried
+
+    def holds(self, reading: Reading) -> bool:
+        return reading in self._links.get(peer_of(reading, self._own), ())
 
     def _departures(self, peer: int, readings: Sequence[Reading]) -> Iterator[_Departure]:
         model, sigma_m = self._model, self._model.sheet.ranging.sigma_m

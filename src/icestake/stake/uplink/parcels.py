@@ -12,15 +12,19 @@ from icestake.stake.model import Model
 from icestake.stake.ports import ADDRESS_BYTES, Alarm, Ellipse, Estimate, Fix, Reading, reach_m
 from icestake.stake.radio.wire import Fields
 
-REPORT, BOOT, READINGS, FIX, RENEWALS, ALARMS, DEBUTS = range(7)  # a boot is a restarted stake's first report
+REPORT, BOOT, READINGS, FIX, RENEWALS, ALARMS, DEBUTS, ITEMS = range(8)  # a boot is a restart's first report
 ALARM_KINDS = "gps", "ranging", "moved", "clock", "lost", "cut", "opening"
 _GRAVE = frozenset(2 * ALARM_KINDS.index(kind) + 1 for kind in ("opening", "lost"))
+READ = "reading"  # the one kind of item that is no alarm
+_ITEM_KINDS = *ALARM_KINDS, READ
+SERIALS, _SERIAL_BYTES = 1 << 12, 2
 CODE_BYTES = 8
 _HEAD_BYTES = 1 + ADDRESS_BYTES
 _ALARM_BYTES = _LINK_BYTES = ADDRESS_BYTES + 1
 # Time, x, y, reach, vx, vy, growth, slack, age, fill, and whether it is complete:
 _STATE = Fields(32, 24, 24, 11, 12, 12, 9, 6, 6, 7, 1)
 _FIX = struct.Struct("<3d")
+_ITEM = struct.Struct(f"<i{ADDRESS_BYTES}sB")
 REPORT_BYTES = _HEAD_BYTES + _STATE.size
 LEAST_BYTES = REPORT_BYTES + _ALARM_BYTES  # a frame must have room for a parcel of this size
 _TIMED_BYTES = _HEAD_BYTES + 4
@@ -38,7 +42,17 @@ class Report(NamedTuple):
     fill: float | None  # as in `Output`
     alarms: list[Alarm]  # raised or cleared at `t_s`
     is_boot: bool
-    is_complete: bool = True  # with it, the office has all the stake's news that could bar ground
+    is_complete: bool = True  # the stake has no news that could bar ground but that up to ...
+    serial: int = 0  # ... this one, as in `Account`
+
+
+class Item(NamedTuple):
+    """A change of an alarm, or a reading by its last result's time and its other end."""
+
+    t_s: float
+    about: int
+    kind: str
+    raised: bool
 
 
 def code_of(parcel: bytes) -> bytes:
@@ -48,7 +62,7 @@ def code_of(parcel: bytes) -> bytes:
 
 def needs_receipt(parcel: bytes) -> bool:
     """A report without alarms needs none, since the next one replaces it."""
-    return parcel[0] in (BOOT, READINGS, ALARMS) or (parcel[0] == REPORT and len(parcel) > REPORT_BYTES)
+    return parcel[0] in (BOOT, READINGS, ALARMS, ITEMS) or (parcel[0] == REPORT and len(parcel) >= LEAST_BYTES)
 
 
 def is_grave(parcel: bytes) -> bool:
@@ -61,7 +75,7 @@ def origin_of(parcel: bytes) -> int:
 
 
 def pack_report(report: Report, model: Model, most_bytes: int = 255) -> list[bytes]:
-    """As many parcels as its alarms need. Every rounding widens the region."""
+    """As many parcels as its alarms need, each with room for a serial. Every rounding widens the region."""
     estimate, fill, bound = report.estimate, report.fill, model.bound_m_per_s
     place, velocity = complex(estimate.x, estimate.y), complex(estimate.vx, estimate.vy)
     steps, pace = (place - model.origin) / model.position_unit_m, velocity / bound * _SPEED_STEPS + _STILL * (1 + 1j)
@@ -70,7 +84,7 @@ def pack_report(report: Report, model: Model, most_bytes: int = 255) -> list[byt
     percent = _UNKNOWN_FILL if fill is None else _NO_ROOM if math.isinf(fill) else min(int(100 * fill), 125)
     last = {(about, kind): raised for about, kind, raised in report.alarms}
     alarms = [_on_air(about) + bytes((2 * ALARM_KINDS.index(kind) + raised,)) for (about, kind), raised in last.items()]
-    each = (most_bytes - REPORT_BYTES) // _ALARM_BYTES
+    each = (most_bytes - REPORT_BYTES - _SERIAL_BYTES) // _ALARM_BYTES
     health = age, percent, report.is_complete and len(alarms) <= each
 
     def state(reach: int, growth: int) -> bytes:
@@ -81,7 +95,46 @@ def pack_report(report: Report, model: Model, most_bytes: int = 255) -> list[byt
     radius_m = max(reach_m(estimate) + abs(complex(rounded.x, rounded.y) - place), _LEAST_REACH_M)
     growth = (estimate.growth_m_per_s + abs(complex(rounded.vx, rounded.vy) - velocity)) / bound
     whole = state(math.ceil(_REACH_STEPS * math.log2(radius_m / _LEAST_REACH_M)), math.ceil(_GROWTH_STEPS * growth))
+    if not each:
+        return [whole, *(without_estimate(whole + alarm) for alarm in alarms)]
     return [whole + b"".join(alarms[at : at + each]) for at in range(0, max(len(alarms), 1), each)]
+
+
+def with_serial(parcel: bytes, serial: int, is_first: bool = False) -> bytes:
+    return parcel + (serial + SERIALS * is_first).to_bytes(_SERIAL_BYTES, "little") if serial else parcel
+
+
+def serial_of(parcel: bytes) -> tuple[int, bool]:
+    """Of a report, alarms or items; and whether a run of news begins with it."""
+    is_first, serial = divmod(int.from_bytes(parcel[len(_without_serial(parcel)) :], "little"), SERIALS)
+    return serial, bool(is_first)
+
+
+def pack_items(origin: int, t_s: float, items: Sequence[Item], most_bytes: int) -> list[bytes]:
+    """Each parcel has room for a serial."""
+    head = bytes((ITEMS,)) + _on_air(origin) + min(max(math.floor(t_s), 0), 2**32 - 1).to_bytes(4, "little")
+    packed = [
+        _ITEM.pack(
+            min(max(math.floor(at_s), -(2**31)), 2**31 - 1), _on_air(about), 2 * _ITEM_KINDS.index(kind) + raised
+        )
+        for at_s, about, kind, raised in items
+    ]
+    each = (most_bytes - _TIMED_BYTES - _SERIAL_BYTES) // _ITEM.size
+    return [head + b"".join(packed[at : at + each]) for at in range(0, len(packed), each)]
+
+
+def unpack_items(parcel: bytes) -> tuple[float, list[Item]]:
+    """The time of a report, alarms or items, and what it tells of. Raises ValueError or IndexError unless sound."""
+    if parcel[0] != ITEMS:
+        t_s, alarms = unpack_alarms(parcel)
+        return t_s, [Item(t_s, *each) for each in alarms]
+    body = _without_serial(parcel)[_TIMED_BYTES:]
+    if not body or len(body) % _ITEM.size:
+        raise ValueError("items are cut short")
+    return _time_of(parcel), [
+        Item(float(at_s), _address_at(about, 0), _ITEM_KINDS[code // 2], bool(code % 2))
+        for at_s, about, code in _ITEM.iter_unpack(body)
+    ]
 
 
 def without_estimate(report: bytes) -> bytes:
@@ -91,7 +144,7 @@ def without_estimate(report: bytes) -> bytes:
 
 def unpack_alarms(parcel: bytes) -> tuple[float, list[Alarm]]:
     """The time and the alarms of any parcel that can have some. Raises ValueError unless it is sound."""
-    first = _ALARMS_AT[parcel[0]]
+    first, parcel = _ALARMS_AT[parcel[0]], _without_serial(parcel)
     starts = range(first, len(parcel), _ALARM_BYTES)
     if len(parcel) != first + len(starts) * _ALARM_BYTES:
         raise ValueError("a report is cut short")
@@ -99,7 +152,7 @@ def unpack_alarms(parcel: bytes) -> tuple[float, list[Alarm]]:
     if any(kind >= len(ALARM_KINDS) for _, kind, _ in changes):
         raise ValueError("a report has an unknown kind of alarm")
     alarms = [Alarm(about, ALARM_KINDS[kind], bool(raised)) for about, kind, raised in changes]
-    return float(int.from_bytes(parcel[_HEAD_BYTES:_TIMED_BYTES], "little")), alarms
+    return _time_of(parcel), alarms
 
 
 def unpack_report(parcel: bytes, model: Model) -> Report:
@@ -120,7 +173,8 @@ def unpack_report(parcel: bytes, model: Model) -> Report:
         slack_m=slack * _SLACK_UNIT_M,
     )
     fill = None if percent == _UNKNOWN_FILL else math.inf if percent == _NO_ROOM else percent / 100
-    return Report(origin_of(parcel), float(t_s), estimate, fill, alarms, parcel[0] == BOOT, bool(is_complete))
+    word = bool(is_complete), serial_of(parcel)[0]
+    return Report(origin_of(parcel), float(t_s), estimate, fill, alarms, parcel[0] == BOOT, *word)
 
 
 def pack_readings(readings: Sequence[Reading], most_bytes: int) -> Iterator[bytes]:
@@ -174,6 +228,16 @@ def _fitting(readings: Sequence[Reading], room: int) -> tuple[bytes, int]:
             break
         bits, count = bits + more, count + 1
     return packing.to_bytes(bits) if count else b"", count
+
+
+def _without_serial(parcel: bytes) -> bytes:
+    """A serial is known by the parcel's length."""
+    first, size = (_TIMED_BYTES, _ITEM.size) if parcel[0] == ITEMS else (_ALARMS_AT[parcel[0]], _ALARM_BYTES)
+    return parcel[:-_SERIAL_BYTES] if (len(parcel) - first) % size == _SERIAL_BYTES else parcel
+
+
+def _time_of(parcel: bytes) -> float:
+    return float(int.from_bytes(parcel[_HEAD_BYTES:_TIMED_BYTES], "little"))
 
 
 def _on_air(address: int) -> bytes:

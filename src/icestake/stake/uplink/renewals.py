@@ -1,7 +1,8 @@
-"""A stake's hourly word that the office lacks none of its news, with a fresh circle. It renews the lease on its ground.
+"""A stake's hourly word of its newest news, with a fresh circle. At an office that has that news, it renews its lease.
 
 It takes six bytes, since it gives only the low bits of the place. The office takes the rest from the stake's newest
 report, as in the compact position reporting of ADS-B, and a hash of the whole confirms it. docs/wire.md has the layout.
+The serial of the news is added to that hash, so a renewal never fits an earlier one.
 A debut has the whole place, in nine bytes. It stands in for the first report, which all stakes would send at once.
 """
 
@@ -14,7 +15,7 @@ import numpy as np
 from icestake.stake.model import Model
 from icestake.stake.ports import Ellipse, Estimate, reach_m
 from icestake.stake.radio.wire import Fields
-from icestake.stake.uplink.parcels import DEBUTS, RENEWALS, Report
+from icestake.stake.uplink.parcels import DEBUTS, RENEWALS, SERIALS, Report
 
 # journal/office/the-offices-lease.md has the arithmetic behind these.
 TRIP_ROUNDS = 60  # in which a parcel should reach the office
@@ -38,7 +39,7 @@ _SLACKS = 0.0, 0.15, 0.24, 0.3  # of the radius. A round region's slack is 0.4 o
 class Renewed(NamedTuple):
     """An array each."""
 
-    is_sealed: np.ndarray  # or it is another stake's renewal, or too far from the expected place
+    serial: np.ndarray  # any number, if it is another stake's renewal, or too far from the expected place
     place: np.ndarray  # complex
     radius_m: np.ndarray
     slack_m: np.ndarray
@@ -62,16 +63,16 @@ def pack(now: Report, last: Report) -> bytes | None:
     off = complex(x, y) - _place_at(last, t_s) * _CELLS_IN_RADIUS / _RADII_M[step]
     if max(abs(off.real), abs(off.imag)) > _CELLS / 2 - 2:
         return None
-    named = name_of(now.origin), _seal(now.origin, t_s, x, y)
+    named = name_of(now.origin), (_seal(now.origin, t_s, x, y) + now.serial) % SERIALS
     return _head(RENEWALS, t_s) + _ENTRY.pack(
         *named, x % _CELLS, y % _CELLS, step, slack, now.estimate.age_s <= FRESH_S
     )
 
 
 def pack_debut(now: Report, model: Model) -> bytes | None:
-    """None unless the report is complete and fresh, and its region grows only with the ice's motion."""
+    """None unless the report is fresh and rests on no news, and its region grows only with the ice's motion."""
     is_plain = now.estimate.age_s <= FRESH_S and now.estimate.growth_m_per_s <= 2 * model.bound_m_per_s
-    if not (now.is_complete and is_plain and (circle := _circle_round(now, model.centre))):
+    if not (now.is_complete and not now.serial and is_plain and (circle := _circle_round(now, model.centre))):
         return None
     t_s, x, y, *size = circle
     entry = _DEBUT.pack(now.origin % (1 << DEBUT_NAME_BITS), x + _MIDDLE_CELL, y + _MIDDLE_CELL, *size)
@@ -128,8 +129,8 @@ def resolve(t_s: np.ndarray, entries: np.ndarray, addresses: np.ndarray, expecte
         low + _CELLS * np.rint((near / cell_m - low) / _CELLS).astype(np.int64)
         for low, near in ((low_x, expected.real), (low_y, expected.imag))
     )
-    is_sealed = seal == _seal(addresses, t_s.astype(np.int64), x, y)
-    return Renewed(is_sealed, (x + 1j * y) * cell_m, radius_m, np.take(_SLACKS, slack) * radius_m, fresh > 0)
+    serial = (seal - _seal(addresses, t_s.astype(np.int64), x, y)) % SERIALS
+    return Renewed(serial, (x + 1j * y) * cell_m, radius_m, np.take(_SLACKS, slack) * radius_m, fresh > 0)
 
 
 def applied(parcel: bytes, last: Report) -> Report:

@@ -20,6 +20,7 @@ from icestake.stake.ports import (
 from icestake.stake.radio import wire
 from icestake.stake.radio.budget import Budget
 from icestake.stake.uplink import parcels, renewals
+from icestake.stake.uplink.account import RESTATE_S, Account
 from icestake.stake.uplink.departures import Departures
 from icestake.stake.uplink.frames import BULK, MARK, PROMPT, ROUTINE, URGENT, has_room
 from icestake.stake.uplink.parcels import READINGS, Report, code_of
@@ -63,7 +64,8 @@ class Reporter:
         self._shipped: dict[bytes, _Awaited] = {}  # ... and other readings
         self._safe: list[Reading] = []  # in the office, which the ledger has yet to learn
         self._fill: float | None = None
-        self._owed: dict[object, bytes] = {}  # the codes of the news that could bar ground, by what each is about
+        self._account = Account(self._own, self._relay.parcel_bytes)
+        self._owed: set[bytes] = set()  # the codes of the news that its lease depends on
         self._departures = Departures(self._own, model)
         self._departed: dict[Reading, bool] = {}  # that have yet to be hurried
         self._rounds, self._marked, self._probed, self._receipted = Rounds(model.round_s), 0, 0, 0
@@ -118,6 +120,7 @@ class Reporter:
             self._news.clear()
             self._shipped.clear()
             self._owed.clear()
+            self._account = Account(self._own, relay.parcel_bytes)
         self._now_s = now_s
         if self._is_on or relay.gradient.height:
             self._is_on = True
@@ -128,6 +131,7 @@ class Reporter:
             return output
         self._settle(self._receipts, self._released, ledger)
         self._receipts = []
+        self._restate()
         if relay.gradient.height:
             self._send_news()
             self._reports.send(self._state(output), self._budget.is_busy, self._rounds.number)
@@ -137,8 +141,8 @@ class Reporter:
         return output._replace(payloads=[*output.payloads, *sent], parcels=arrived) if sent or arrived else output
 
     def _state(self, output: Output) -> Report:
-        is_complete = self._is_on and not (self._owed or self._departed)
-        return Report(self._own, self._now_s, output.estimate, self._fill, [], self._is_boot, is_complete)
+        word = self._is_on and not self._departed, self._account.serial
+        return Report(self._own, self._now_s, output.estimate, self._fill, [], self._is_boot, *word)
 
     def _pack(self, report: Report) -> list[bytes]:
         return parcels.pack_report(report, self._model, self._relay.parcel_bytes)
@@ -147,25 +151,40 @@ class Reporter:
         """A gateway's own reports cost no bytes. They and their receipts show both ends that the uplink works."""
         if self._is_gateway and self._rounds.number >= self._probed + NEWS_ROUNDS:
             self._probed = self._rounds.number
-            self._relay.arrived += self._pack(self._state(output))
+            self._relay.arrived += map(self._account.with_alarms, self._pack(self._state(output)))
 
     def _note_alarms(self, output: Output) -> None:
         for parcel in self._pack(self._state(output)._replace(alarms=list(output.alarms))):
             alarms = parcels.unpack_alarms(parcel)[1]
-            if parcel[0] != parcels.BOOT and all(each.raised and each.about != self._own for each in alarms):
+            if parcel[0] == parcels.REPORT and all(each.raised and each.about != self._own for each in alarms):
+                if not alarms:  # they follow in parcels of their own
+                    continue
                 parcel = parcels.without_estimate(parcel)  # a storm's rim raises hundreds
-            else:
+            parcel = self._account.with_alarms(parcel)
+            if parcel[0] != parcels.ALARMS:
                 self._reports.note(parcel)
-            self._note_news(parcel, [each for each in alarms if each.raised])
+            self._note_news(parcel, any(each.raised for each in alarms))
         self._is_boot = False
         if any(alarm.raised and alarm.kind == "opening" for alarm in output.alarms):
             self._note_gap()
 
-    def _note_news(self, parcel: bytes, subjects: Sequence[object]) -> None:
-        """If it has `subjects`, it could bar ground. The stake then renews nothing until it has the receipt."""
-        self._owed |= dict.fromkeys(subjects, code_of(parcel))
-        awaited = _Awaited(parcel, URGENT if subjects else ROUTINE, RESEND_ROUNDS * self._model.round_s)
-        _keep(self._news, awaited, {*self._owed.values()})
+    def _note_news(self, parcel: bytes, may_bar: bool, is_urgent: bool = True) -> None:
+        if may_bar:
+            self._owed.add(code_of(parcel))
+        rank = URGENT if may_bar and is_urgent else ROUTINE
+        _keep(self._news, _Awaited(parcel, rank, RESEND_ROUNDS * self._model.round_s), self._owed)
+
+    def _restate(self) -> None:
+        """Daily, early in a period, so as to arrive before the next renewal. Or if too much lacks a receipt."""
+        account, period_s = self._account, renewals.period_s(self._model.round_s)
+        is_due = account.serial and self._now_s >= ((account.begun_s + RESTATE_S) // period_s + 1 / 3) * period_s
+        if is_due or len(self._owed) > MOST_AWAITED + 2 * len(account):
+            if not self._owed:
+                account.drop_past(self._departures.holds)
+            self._owed.clear()
+            readings = parcels.pack_readings(list(account.readings), self._relay.parcel_bytes)
+            for parcel in *account.restate(self._now_s), *readings:
+                self._note_news(parcel, may_bar=True, is_urgent=False)
 
     def _note_gap(self) -> None:
         self._gap_rounds = sorted({*self._gap_rounds[:1], *(self._rounds.number + rounds for rounds in GAP_ROUNDS)})
@@ -175,7 +194,7 @@ class Reporter:
             if self._now_s >= each.due_s:
                 self._relay.post(each.parcel, each.rank)
                 each.rank, each.due_s = max(each.rank, PROMPT), self._now_s + each.wait_s
-                if code not in self._owed.values():
+                if code not in self._owed:
                     each.wait_s = max(min(2 * each.wait_s, DAY_S), each.wait_s)
 
     def _hurry_readings(self, ledger: Ledger) -> None:
@@ -185,13 +204,19 @@ class Reporter:
             return
         with suppress(DiskError):
             unsent = self._unsent(ledger, [])
-            peers = {peer_of(each, self._own) for each in unsent if each in self._departed}
-            hurried = [each for each in unsent if self._own in each[:2] and peer_of(each, self._own) in peers]
-            for parcel in parcels.pack_readings(hurried, self._relay.parcel_bytes):
-                is_evidence = any(map(self._departed.get, parcels.unpack_readings(parcel)))
-                self._note_news(parcel, [parcel] * is_evidence)
-                if is_evidence and len(peers) > 1:
-                    self._note_gap()
+            shown = {each for each, shows in self._departed.items() if shows and not ledger.is_unanswered(each)}
+            shown -= self._account.readings.keys()  # collected or not: a crew's stick may be days from the office
+            peers = {peer_of(each, self._own) for each in (*unsent, *shown) if each in self._departed}
+            hurried = {each for each in unsent if self._own in each[:2] and peer_of(each, self._own) in peers}
+            named: list[Reading] = []
+            for parcel in parcels.pack_readings(sorted(hurried | shown), self._relay.parcel_bytes):
+                evidence = [each for each in parcels.unpack_readings(parcel) if each in shown]
+                self._note_news(parcel, bool(evidence))
+                named += evidence
+            for parcel in self._account.name_readings(named, self._now_s):
+                self._note_news(parcel, may_bar=True, is_urgent=False)
+            if named and len(peers) > 1:
+                self._note_gap()
             self._departed.clear()
 
     def _unsent(self, ledger: Ledger, under_way: Sequence[bytes]) -> list[Reading]:
@@ -232,7 +257,7 @@ class Reporter:
             news, shipped = self._news.pop(code, None), self._shipped.pop(code, None)
             if awaited := news or shipped:
                 self._relay.trail.echo(code)
-                self._owed = {subject: each for subject, each in self._owed.items() if each != code}
+                self._owed.discard(code)
                 if awaited.parcel[0] == READINGS:
                     self._relay.release(awaited.parcel)
                     self._safe += parcels.unpack_readings(awaited.parcel)

@@ -76,7 +76,7 @@ class Reports:
     def _post_report(self, state: Report, rank: int, is_debut: bool = False) -> None:
         """After a debut, the whole report gets only what room there is."""
         self._relay.queue.remove(self._plain)
-        (self._plain,) = parcels.pack_report(state, self._model)
+        self._plain = parcels.with_serial(parcels.pack_report(state, self._model)[0], state.serial)
         self.note(self._plain)
         debut = renewals.pack_debut(state, self._model) if is_debut else None
         if debut:

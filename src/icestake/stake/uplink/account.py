@@ -1,0 +1,77 @@
+"""Numbers a stake's news, so that the office can tell whether it has all that the stake's word rests on.
+
+Each parcel that could bar ground has the next serial, and each report and renewal gives the newest. Once a day the run
+of serials begins anew, with all that still matters. An office that lacks some of the old run is then whole again.
+"""
+
+import math
+import zlib
+from collections.abc import Callable, Iterable, Sequence
+
+from icestake.stake.ledger.disk import peer_of
+from icestake.stake.ports import DAY_S, Alarm, Reading
+from icestake.stake.uplink import parcels
+from icestake.stake.uplink.parcels import READ, SERIALS, Item
+
+RESTATE_S = DAY_S
+
+
+def next_serial(serial: int) -> int:
+    return serial % (SERIALS - 1) + 1
+
+
+class Account:
+    def __init__(self, own_address: int, most_bytes: int) -> None:
+        self._own, self._most_bytes = own_address, most_bytes
+        self._alarms: dict[Alarm, float] = {}  # when each was last raised, and cleared since
+        self.readings: dict[Reading, None] = {}  # that show a link leaving its trend
+        self._newest = 0
+        self.begun_s = math.inf  # when the run began
+
+    @property
+    def serial(self) -> int:
+        """Of its newest news, or 0 if its word rests on none."""
+        return self._newest if self.begun_s < math.inf else 0
+
+    def __len__(self) -> int:
+        return len(self._alarms) + len(self.readings)
+
+    def with_alarms(self, parcel: bytes) -> bytes:
+        """Takes note of a parcel's alarms, and gives it its serial."""
+        t_s, alarms = parcels.unpack_alarms(parcel)
+        for alarm in alarms:
+            self._alarms.pop(alarm._replace(raised=False), None)
+            self._alarms[alarm] = t_s
+        is_news = any(each.raised for each in alarms)
+        return self._numbered(parcel, t_s) if is_news else parcels.with_serial(parcel, self.serial)
+
+    def name_readings(self, readings: Sequence[Reading], now_s: float) -> list[bytes]:
+        self.readings |= dict.fromkeys(readings)
+        return self._pack(self._items(readings), now_s)
+
+    def drop_past(self, is_held: Callable[[Reading], bool]) -> None:
+        """Forgets what bars no ground any more. An `opening` alarm does so even after it is cleared."""
+        self.readings = dict.fromkeys(filter(is_held, self.readings))
+        self._alarms = {
+            alarm: t_s
+            for alarm, t_s in self._alarms.items()
+            if alarm.kind == "opening" or alarm._replace(raised=False) not in self._alarms
+        }
+
+    def restate(self, now_s: float) -> list[bytes]:
+        """The parcels that begin a new run."""
+        self.begun_s = math.inf
+        alarms = [Item(t_s, *alarm) for alarm, t_s in self._alarms.items()]
+        return self._pack([*alarms, *self._items(self.readings)], now_s)
+
+    def _items(self, readings: Iterable[Reading]) -> list[Item]:
+        return [Item(each.last_s, peer_of(each, self._own), READ, True) for each in readings]
+
+    def _pack(self, items: Sequence[Item], now_s: float) -> list[bytes]:
+        return [self._numbered(each, now_s) for each in parcels.pack_items(self._own, now_s, items, self._most_bytes)]
+
+    def _numbered(self, parcel: bytes, now_s: float) -> bytes:
+        """A life's first serial is a hash, so that another life's news does not pass for its own."""
+        is_first, self.begun_s = self.begun_s == math.inf, min(self.begun_s, now_s)
+        self._newest = next_serial(self._newest or zlib.crc32(parcel))
+        return parcels.with_serial(parcel, self._newest, is_first)
