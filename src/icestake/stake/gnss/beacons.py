@@ -58,6 +58,7 @@ _TRACK = wire.Fields(24, 16, 8, 24, 24, 12, 12, 8, 8, 8)  # tag, stamp, age, x, 
 _BEACON = struct.Struct(f"<{_TRACK.size}sH")  # and the path
 BEACON_BYTES = _BEACON.size
 TIE_POINT_BYTES = TAG_BYTES + 3 + CLOUD_BYTES
+_REMEMBERED = b"\x08"  # begins a checkpoint of beacons: the wire format that last changed their layout
 _ROW = struct.Struct(f"{TIED}d")  # the columns that a track sets
 _SPEED_UNITS = 1024  # to the speed bound
 _PATH_UNITS = 64  # to the radio's range
@@ -550,14 +551,12 @@ class Beacons:
 
     def remember(self) -> bytes:
         """The tied beacons, for a checkpoint."""
-        return bytes((wire.VERSION,)) + b"".join(
-            each.record() + each.tie_point for each in self.held.values() if each.tie_point
-        )
+        return _REMEMBERED + b"".join(each.record() + each.tie_point for each in self.held.values() if each.tie_point)
 
     def recall(self) -> None:
         """Takes them back, once the stake is known to stand where it did. They are no news to others."""
         size = BEACON_BYTES + TIE_POINT_BYTES
-        data = self.remembered[1:] if self.remembered[:1] == bytes((wire.VERSION,)) else b""
+        data = self.remembered[1:] if self.remembered[:1] == _REMEMBERED else b""
         for at in range(0, len(data) - size + 1, size):
             tag, known = data[at : at + TAG_BYTES], self.held.get(data[at : at + TAG_BYTES])
             if known is None:

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from icestake.stake.model import Model
 from icestake.stake.ports import ADDRESS_BYTES, Frame, Pattern
 
-VERSION = 8
+VERSION = 9
 _WHOLE = VERSION % 8 << 1  # a fourth bit would let a format byte pass for one of the map's kinds
 _FRAGMENT = _WHOLE | 1
 _VERSION_BITS, _SPACING_AT, _HAS_GPS = 0x1E, 5, 0x80  # in the format byte
