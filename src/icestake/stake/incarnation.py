@@ -366,8 +366,8 @@ class Incarnation:
             self._censor.tie_point()
         self._reception.repeat(self._outbox)
         self._censor.offer()
-        is_refuted = self.displacement.is_refuted()
-        if self._isolation.may_be_adrift(now_s) or is_refuted:
+        is_doubted = self.displacement.is_refuted() or self.displacement.is_warned
+        if self._isolation.may_be_adrift(now_s) or is_doubted:
             self._publisher.forget()
         if self._isolation.wants_ranges:
             self._ranger.stir(now_s)
@@ -378,7 +378,7 @@ class Incarnation:
         # A later life starts from the survey's circle, even if frames were waiting for its first wake.
         reborn = neighbours.round == 1 and now_s >= FIRST_BOOT_ROUNDS * self._model.round_s
         self._stale_altitude.update(now_s, self._publisher.speed_m_per_s, self.anchors.beacons)
-        estimate = self._publisher.publish(now_s, self._heard and not (reborn or is_refuted))
+        estimate = self._publisher.publish(now_s, self._heard and not (reborn or is_doubted))
         self.anchors.station.tilted_m = self._stale_altitude.error_m
         believed = estimate._replace(region=withheld) if (withheld := self._publisher.withheld) else estimate
         if (notice := self.displacement.compare_place(now_s, believed, self.anchors.own_fix)) and not unheard:

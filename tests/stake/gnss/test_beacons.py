@@ -48,6 +48,24 @@ class Radio:
         return dict(wire.sections(self.outbox.take(self.outbox.waiting()[0], 250)[0]))[wire.BEACONS]
 
 
+def test_the_track_of_a_receiver_that_may_have_been_moved_reaches_no_later_life():
+    """Neither from the disk, nor from a neighbour that says everything again."""
+    now_s = 100 * ROUND_S
+    witness, cloud = Radio(3, now_s), bytes(1 + CLOUD_BYTES)
+    for own_address, fixed_s, road_m in (1, 60 * ROUND_S, 40.0), (2, now_s, 80.0):
+        receiver = Radio(own_address, fixed_s)
+        receiver.beacons.announce(Track(fixed_s, complex(road_m), 0j, 0.5, 0.0))
+        receiver.beacons.announce_tie_point(cloud)
+        witness.beacons.hear(receiver.said(), road_m)
+        witness.beacons.hear_tie_points(receiver.beacons.held[beacon_tag(own_address)].tie_point)
+    witness.beacons.doubt_silent()
+    told, resumed = Radio(4, now_s).beacons, Radio(3, now_s).beacons
+    told.hear(witness.said(), 50.0)
+    resumed.remembered = witness.beacons.remember()
+    resumed.recall()
+    assert told.held.keys() == resumed.held.keys() == {beacon_tag(2)}
+
+
 def announced(gps_address: int, t_s: float, place: complex = 0j, velocity: complex = 0j, verdict=SOUND) -> bytes:
     gps = Radio(gps_address, t_s)
     gps.beacons.announce(Track(t_s, place, velocity, 0.3, 0.1 * BOUND), verdict)

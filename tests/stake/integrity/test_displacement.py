@@ -6,7 +6,7 @@ import pytest
 
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
-from icestake.stake.integrity.displacement import WARNING_HOPS
+from icestake.stake.integrity.move_warnings import WARNING_HOPS
 from icestake.stake.ports import address
 from icestake.stake.radio import wire
 from icestake.stake.radio.neighbours import tag_of

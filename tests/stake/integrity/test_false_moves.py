@@ -32,7 +32,6 @@ def test_a_moved_group_gives_up_its_place_though_its_neighbours_take_the_move_fo
     assert report.promises["honest"].holds and not named, report.text()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="until it is placed, it has the inputs of its own move")
 def test_a_stake_whose_peers_were_moved_together_does_not_call_itself_moved(tmp_path):
     assert not judged_with_false_alarms("resumed-beside-a-move", tmp_path)[1]
 

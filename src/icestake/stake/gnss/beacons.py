@@ -108,6 +108,10 @@ class Beacon:
         self.passed: Track | None = None  # the last track that was passed on
         self.verdict, self.overdue = Verdict(checked=False), False
 
+    @property
+    def is_doubted(self) -> bool:
+        return self.doubted_stamp == self.stamp
+
     def record(self) -> bytes:
         """The beacon as this stake sends it."""
         return _BEACON.pack(self.track, self.path)
@@ -401,7 +405,7 @@ class Beacons:
     def _add_doubt(self, beacon: Beacon) -> None:
         """Gives a fix its variance and its error in each world."""
         checked, excluded, doubt_m, _ = beacon.verdict
-        if excluded or beacon.doubted_stamp == beacon.stamp:
+        if excluded or beacon.is_doubted:
             doubt_m = EXCLUDED_RADII * self._model.box_radius_m
         if not checked and len(self.held) in self._bare:
             doubt_m = max(doubt_m, UNCHECKED_M)
@@ -456,13 +460,15 @@ class Beacons:
         """A group near by has been moved. A receiver without fixes may have gone with it, and so anchors nothing.
 
         That cannot wait until it is overdue. It is enough that a further one has a much newer stamp.
+        The doubt is in no record, so that track is neither passed on nor stored: a new life would trust it.
         """
         model, newest = self._model, -math.inf
         silent_rounds = max(SILENT_FIXES * model.sheet.gps.interval_s / model.round_s, SILENT_ROUNDS)
         for beacon in sorted(self.held.values(), key=lambda each: -each.path):
-            if (beacon.overdue or beacon.stamp < newest - silent_rounds) and beacon.doubted_stamp != beacon.stamp:
+            if (beacon.overdue or beacon.stamp < newest - silent_rounds) and not beacon.is_doubted:
                 beacon.doubted_stamp, self.changed = beacon.stamp, True
                 self._add_doubt(beacon)
+                self._outbox.withdraw(wire.BEACONS, beacon.tag)
             newest = max(newest, beacon.stamp)
 
     def _worth_passing(self, beacon: Beacon, track: Track) -> bool:
@@ -489,7 +495,7 @@ class Beacons:
             self._outbox.reword(wire.BEACONS, beacon.tag, beacon.record())
 
     def _post(self, beacon: Beacon, eager: int) -> None:
-        if not (self._is_adrift and beacon.tag == self.own_tag):
+        if not (beacon.is_doubted or (self._is_adrift and beacon.tag == self.own_tag)):
             beacon.told, rank = beacon.path, self.rank(beacon)
             if self._tick < beacon.back_tick + BACK_ROUNDS:
                 eager, rank = eager + 1, rank + BACK_RANK
@@ -551,7 +557,9 @@ class Beacons:
 
     def remember(self) -> bytes:
         """The tied beacons, for a checkpoint."""
-        return _REMEMBERED + b"".join(each.record() + each.tie_point for each in self.held.values() if each.tie_point)
+        return _REMEMBERED + b"".join(
+            each.record() + each.tie_point for each in self.held.values() if each.tie_point and not each.is_doubted
+        )
 
     def recall(self) -> None:
         """Takes them back, once the stake is known to stand where it did. They are no news to others."""

@@ -15,6 +15,7 @@ from icestake.stake.bp.mode import NOW
 from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.integrity.move_alarm import MoveAlarm
 from icestake.stake.integrity.move_notice import MoveNotice
+from icestake.stake.integrity.move_warnings import WARNING_HOPS, Warnings
 from icestake.stake.model import Model
 from icestake.stake.ports import DAY_S, Estimate, Reading
 from icestake.stake.radio.link import WILD_SIGMAS, LinkRange, noise_m
@@ -25,12 +26,12 @@ FOOTHOLDS = 3  # checked links that it takes to fix a place, and broken ones to 
 COMPANIONS = 2  # sound links that show a moved stake to be one of a group
 RIM_SIGNS, RIM_ROUNDS = 2, 6  # lost links beside a broken one mark a rim, if its peer owns to nothing in this time
 SEEKING_ROUNDS = 12  # a peer that owns to a move may be wrong, and has this long to show a new place
-WARNING_HOPS = 2  # each reaches deeper into a group, and restarts another ring of stakes outside it
 WARY_ROUNDS = 60  # after a restart, old readings may come back from the neighbours' disks for this long
 SILENT_ROUNDS, OPEN_ROUNDS = 12, 25  # a peer that has missed a heartbeat is silent. A vote lapses after this long
 OVERDUE = 0.4  # of the time that makes a peer absent: no heartbeat is this late
 FRESH_ROUNDS = 4  # another stake's reading arrives within this time, unless it is an old one coming back
 MENDED = 0.25  # of an old range's misfit in the mesh: a new one with less is no sign of a move
+TREND_DEVIATIONS = 3  # of a trend that has been carried for days. Results that agree with it do not sharpen it
 DEVIATIONS = 4  # of each end's belief, by which a place may be off
 STRANGER_MISS = 0.12  # of the radio's range: few NLOS paths put a new peer this far from where it says it is
 
@@ -67,10 +68,11 @@ class DisplacementMonitor:
         frame.doubt_silence(bool(last and last.hops))
         if last:
             frame.note_move()
-        self._warned: dict[Peer, int] = {}  # by these peers in the open vote, with the hops that each asks for
+        self._warned = Warnings(neighbours)
         self._sound: set[Peer] = set()  # links that results have shown to hold, in the open vote
         self._excused: set[Peer] = set()  # broken links that fit the peer's new place
         self._returned: set[Peer] = set()  # and those that are back where they were before a jump
+        self._carriers: set[Peer] = set()  # and those that hold, though the peer has a new place
         self._excess_m = 0.0  # that its patch showed in all ranges, when the first link broke
         self._silent = 0  # peers, as of the last review
         self._unchecked = False  # there are signs of a move that the links have not been checked for
@@ -81,6 +83,7 @@ class DisplacementMonitor:
         self._acquaintances: set[Peer] = set()  # those with a say in it
         self._misplaced: set[Peer] = set()  # new peers whose beliefs are not heard until they begin a new life
         self._opened_s, self._opened, self._broke, self._doubted = 0.0, 0, 0, math.inf
+        self._alerted = 0  # the round of the newest warning
         self._former_m: dict[Peer, float] = {}  # these links' ranges before they all jumped alike ...
         self._jumped_s, self._jumped_m = -math.inf, 0.0  # ... at this time, and by so much
         self._unmet_m: dict[int, float] = {}  # an earlier life's former ranges, by address, until their peers are met
@@ -96,6 +99,16 @@ class DisplacementMonitor:
     @property
     def is_in_doubt(self) -> bool:
         return self._is_open or bool(self._withheld) or self._frame.is_wary or self._refuted_s < math.inf
+
+    @property
+    def _parted(self) -> set[Peer]:
+        """The peers whose ranges have changed."""
+        return self._broken_m.keys() - self._carriers
+
+    @property
+    def is_warned(self) -> bool:
+        """Whether a peer says that this stake may have been moved with it."""
+        return bool(self._warned) and self._warned.stand(self._parted)
 
     def take(self, now_s: float, results: list[tuple[Peer, float]]) -> None:
         """Call it before the results have changed the links."""
@@ -138,7 +151,9 @@ class DisplacementMonitor:
         known_s = self._neighbours.heard_s - OPEN_ROUNDS * self._model.round_s  # a newcomer speaks of another place
         if any(body[:1]) and peer.link and peer.link.since_s < known_s and self._neighbours.round > OPEN_ROUNDS:
             self._open_vote(self._neighbours.heard_s)
-            self._warned[peer] = min(body[0], WARNING_HOPS)
+            meeting = self._strangers.get(peer)
+            if self._warned.hear(peer, body[0], bool(meeting and meeting.was_at)):
+                self._alerted, self._unchecked = self._neighbours.round, True
 
     def review(self) -> bool:
         """Call it when the links are up to date, and before anything is derived from them.
@@ -205,10 +220,12 @@ class DisplacementMonitor:
             return self._verdict(0)
         if not self._is_open:
             return None
+        self._dismiss_ousted()
         self._meet_strangers()
-        if self._neighbours.round <= max(self._opened, self._broke) + OPEN_ROUNDS:
+        if self._neighbours.round <= max(self._opened, self._broke, self._alerted) + OPEN_ROUNDS:
             return self._count_votes()
-        self._broken_m, self._strangers, self._misplaced, self._warned = {}, {}, set(), {}
+        self._broken_m, self._strangers, self._misplaced = {}, {}, set()
+        self._warned.clear()
         return None
 
     @property
@@ -270,7 +287,9 @@ class DisplacementMonitor:
     def _compare(self, peer: Peer, link: LinkRange, range_m: float, now_s: float) -> None:
         change_m = range_m - link.at(now_s)
         held_s = min(self._neighbours.table[peer.slot, CHECKED], link.at_s if link.disputed else math.inf)
-        if abs(change_m) > self._noise_m + 2 * self._model.bound_m_per_s * (now_s - held_s):
+        blur_m = TREND_DEVIATIONS * max(math.sqrt(max(link.variance_m2(now_s), 0.0)) - noise_m(self._model), 0.0)
+        slack_m = min(blur_m, self._noise_m) + 2 * self._model.bound_m_per_s * (now_s - held_s)
+        if abs(change_m) > self._noise_m + slack_m:
             if not self._is_mended(peer, range_m):
                 self._open_vote(now_s)
                 if not self._broken_m:
@@ -318,7 +337,17 @@ class DisplacementMonitor:
             self._sound.clear()
             self._excused.clear()
             self._returned.clear()
+            self._carriers.clear()
             self._acquaintances = {peer for peer in self._neighbours.present(now_s) if peer.link}
+
+    def _dismiss_ousted(self) -> None:
+        """A crowd swaps its peers. One that lost its seat is no longer listened to, and its row is another's."""
+        peers = self._neighbours.peers
+        for peer in [each for each in (*self._acquaintances, *self._strangers) if peers.get(each.address) is not each]:
+            self._strangers.pop(peer, None)
+            self._misplaced.discard(peer)
+            if not (peer in self._broken_m or self._is_silent(peer)):
+                self._acquaintances.discard(peer)
 
     def _meet_strangers(self) -> None:
         """A link is broken if the peer's new place does not fit it, or if the peer was moved and took it along."""
@@ -333,7 +362,11 @@ class DisplacementMonitor:
                 if misfits and not was_at:
                     self._misplaced.add(peer)
                 if misfits or (was_at and abs(place - was_at) > slack_m):
+                    if not misfits and peer not in self._broken_m:
+                        self._carriers.add(peer)
                     self._break(peer, peer.slant_m, miss_m)
+                elif was_at:
+                    self._warned.note_unmoved(peer)
                 if not misfits:
                     self._excused.add(peer)
 
@@ -342,8 +375,8 @@ class DisplacementMonitor:
         neighbours, broken = self._neighbours, self._broken_m
         silent = sum(map(self._is_silent, self._acquaintances - broken.keys()))
         holding = len(self._acquaintances) - silent - len(broken)
-        if warnings := [hops for peer, hops in self._warned.items() if peer not in broken]:
-            return self._verdict(max(warnings) - 1)  # hops fall, or it would never end
+        if (onward := self._warned.hops_to_pass(self._parted, bool(broken) or silent >= RIM_SIGNS)) is not None:
+            return self._verdict(onward)
         if len(broken) >= FOOTHOLDS or len(broken) > max(holding, 1):
             if self._blames_radio(holding):
                 return None
@@ -354,7 +387,8 @@ class DisplacementMonitor:
                 return self._at_rim()
         self._doubted = min(self._doubted, neighbours.round)
         if len(broken) + silent > holding:
-            is_sure = len(broken) >= max(FOOTHOLDS, holding + silent + 1)  # silent ones may hold
+            accusers = broken.keys() - self._strangers.keys() - self._excused  # a new life may be of a moved stake
+            is_sure = len(accusers) >= max(FOOTHOLDS, holding + silent + 1)  # silent ones may hold
             hops = WARNING_HOPS * (len(self._sound - broken.keys()) >= COMPANIONS)
             least_m = median([abs(change_m) for _, change_m in broken.values()] or [0.0])
             return self._verdict(hops, is_sure, least_m)

@@ -1,0 +1,58 @@
+"""One stake's suspicion that it was moved does not restart its neighbours, and a crowd gives no cause for one."""
+
+from icestake.stake.integrity.move_warnings import WARNING_HOPS
+from icestake.stake.ports import address
+from tests.stake.integrity.test_displacement import moved_alarms, settled
+from tests.stake.net import ROUND_S, Net, grid
+
+
+def lives(net: Net) -> set:
+    return {(name, stake.life) for name, stake in net.stakes.items()}
+
+
+def begin_again_and_warn(net: Net, name: str) -> None:
+    monitor = net.stakes[name].life.displacement
+    monitor._open_vote(net.rounds * ROUND_S)
+    monitor.move = lambda: monitor._verdict(WARNING_HOPS)
+
+
+def test_a_mistaken_stake_restarts_none_of_its_neighbours():
+    net = settled()
+    before = lives(net)
+    begin_again_and_warn(net, "3,3")
+    assert all(all(map(net.run(1).covered, net.places)) for _ in range(45))
+    assert {name for name, _ in lives(net) - before} == {"3,3"}
+    assert not moved_alarms(net) and net.is_open("3,3") and net.is_open("3,4")
+
+
+def test_its_peers_claim_no_place_while_nobody_has_seconded_or_refuted_it():
+    net = settled()
+    begin_again_and_warn(net, "3,3")
+    assert not any(net.run(3).is_open("3,4") for _ in range(4))
+
+
+def test_peers_that_lose_their_seats_in_a_crowd_do_not_vote_as_silent():
+    places = grid(6, spacing_m=11.0)
+    late = set(sorted(places, key=address)[:14])
+    gps = [name for name in ("0,0", "0,5", "5,0", "5,5", "0,3", "5,2") if name not in late]
+    net = Net(places, gps=gps)
+    net.silenced = late
+    net.run(45).silenced = set()
+    ousted_voters = 0
+    for _ in range(24):
+        for stake in net.run(1).stakes.values():
+            monitor = stake.life.displacement
+            if net.rounds == 46 and stake.neighbours.crowded and (peers := monitor._neighbours.present(stake.now_s)):
+                monitor.take(stake.now_s, [(max(peers, key=lambda peer: peer.address), 200.0)])  # a wild result
+            if monitor._is_open:
+                ousted_voters += sum(map(monitor._is_silent, monitor._acquaintances - monitor._broken_m.keys()))
+    assert not ousted_voters
+
+
+def test_links_whose_trends_were_carried_for_a_week_do_not_break():
+    """As when a crowd in a storm takes back the peers that it had in the last one."""
+    net = Net(grid(6), gps=("0,0", "0,5", "5,0", "5,5")).run(60)
+    net.rounds += 7 * 1440
+    net.places = {name: place + 0.03 * place.imag for name, place in net.places.items()}
+    for _ in range(15):
+        assert not any(stake.life.displacement._broken_m for stake in net.run(1).stakes.values())
