@@ -186,13 +186,16 @@ def recover(run: Path) -> None:
                 if not os.fstat(file.fileno()).st_size:
                     continue  # nothing to save, and its writer may be about to lock it
                 bad_parts: list[str] = []
+                part_list = PartList(run, path.stem.rpartition("-")[0])
                 for table, rows in replay(path).items():
                     part = part_path(run, table, path.stem)
                     with noted_in(bad_parts):
                         if not part.exists() or _rows_in(part, table) < rows.count(table):
                             part.parent.mkdir(exist_ok=True)
                             write_part(part, rows.to_table(table))
-                        PartList(run, path.stem.rpartition("-")[0]).add_rows(table, path.stem, rows.to_table(table))
+                            _date_as(path, part)
+                        part_list.add_rows(table, path.stem, rows.to_table(table))
+                _date_as(path, part_list.path)
                 shelve_tally(path)
                 if is_damaged(path):
                     path.replace(f"{path}{DAMAGED}")
@@ -200,6 +203,13 @@ def recover(run: Path) -> None:
                     path.unlink()
         except (BlockingIOError, FileNotFoundError):
             continue  # its writer is alive, or has just finished the part
+
+
+def _date_as(journal: Path, made: Path) -> None:
+    """The folder may be a backup of a running one. A later `cp -u` must then replace what was made from the journal."""
+    with suppress(OSError):
+        found = journal.stat()
+        os.utime(made, ns=(found.st_atime_ns, found.st_mtime_ns))
 
 
 def _rows_in(part: Path, table: str) -> int:

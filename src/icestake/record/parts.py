@@ -33,12 +33,12 @@ class PartList:
     """A failure to write it is passed over, since the record is whole without it."""
 
     def __init__(self, run: Path, writer: str) -> None:
-        self._path = run / FOLDER / f"{writer}.txt"
+        self.path = run / FOLDER / f"{writer}.txt"
 
     def begin(self) -> None:
         with suppress(OSError):
-            self._path.parent.mkdir(exist_ok=True)
-            self._path.write_text("")
+            self.path.parent.mkdir(exist_ok=True)
+            self.path.write_text("")
 
     def add(self, table: str, part: str, last_s: float) -> None:
         self._append(f"{table}\t{part}\t{last_s!r}")
@@ -57,14 +57,14 @@ class PartList:
 
     def mark_redone(self) -> None:
         """For the parts that are missing now, and no others."""
-        run, own = self._path.parents[1], self._path.stem
+        run, own = self.path.parents[1], self.path.stem
         self._append(_REDONE_LINE)
         for writer, table, part in list(torn_parts([run], REDONE)):
             if writer == own:
                 self._append(f"{_REDONE_LINE} {table}/{part}")
 
     def _append(self, line: str) -> None:
-        with suppress(OSError), self._path.open("a", encoding="utf-8") as file:
+        with suppress(OSError), self.path.open("a", encoding="utf-8") as file:
             file.write(line + "\n")
 
 

@@ -5,9 +5,10 @@ from pathlib import Path
 from typing import NamedTuple
 
 from icestake.errors import UserError
+from icestake.files import FINISHED_FILE
 from icestake.record.journal import refuse_damaged_journals
 from icestake.record.office_parts import is_office, refuse_lost_parts
-from icestake.record.parts import claims, missing_parts
+from icestake.record.parts import COUNTED, claims, missing_parts
 from icestake.record.reader import Record
 from icestake.record.torn import refuse_torn, short_parts
 from icestake.stake.ports import DataSheet
@@ -28,6 +29,8 @@ def open_record(
     """Refuses folders that have lost rows of these tables. Those in `current` may not lack even their newest rows."""
     refuse_damaged_journals(runs)
     missing, written = missing_parts(runs, tables), claims(runs, tables)  # first: a running record only grows
+    if all((run / FINISHED_FILE).exists() for run in runs):
+        current = [table for table in COUNTED if table in tables]
     if current:
         refuse_torn(runs, current)
     if is_office(runs[0]):
