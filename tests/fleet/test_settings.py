@@ -16,6 +16,7 @@ from icestake.engines.device.updates import Updates
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
 from icestake.stake.ports import Frame
+from icestake.stake.radio import wire
 from icestake.world.scenario import load_scenario
 from icestake.world.settings import MIN_PAYLOAD_BYTES
 from tests.fleet.test_provision import provision
@@ -261,3 +262,50 @@ def test_no_replacement_is_written_from_a_fleets_scenario_alone(fleet):
         main, ["stake", str(spare), "--write", "S1", "--scenario", str(fleet / "scenario.toml")]
     )
     assert result.exit_code == 2 and "the fleet's keys" in result.output and not spare.exists()
+
+
+def two_stakes(fleet):
+    """Their files, after a change that is due in a day."""
+    settings(fleet, f"{BOUND}=6")
+    paths = [fleet / name / "stake.toml" for name in ("S1", "=1+1")]
+    for path in paths:
+        path.write_text(path.read_text().replace("/var/lib/icestake", "."))
+    return [partial(load_config, path) for path in paths]
+
+
+def converse(clock, rounds, *devices):
+    for _ in range(rounds):
+        clock.t_s += 60
+        for each in devices:
+            said = [Frame(clock.t_s, payload) for payload in each.speak(lambda _: True)]
+            for other in set(devices) - {each}:
+                other.sift(said)
+            each.apply()
+    return [each.report()["settings"]["changes"] for each in devices]
+
+
+def test_clocks_that_are_reset_undo_no_change(fleet):
+    loads, clock = two_stakes(fleet), Clock()
+    for clock.t_s in 3 * 86400.0, -30 * 86400.0:
+        assert converse(clock, 3, *(Updates(load, clock, [fleet]) for load in loads)) == [{BOUND: 6}] * 2
+
+
+def test_one_fast_clock_brings_no_change_forward_for_good(fleet):
+    (load, other), clock = two_stakes(fleet), Clock()
+    fast = Updates(load, clock, [fleet])
+    fast.lead_s = 9 * 86400.0
+    converse(clock, 3, fast, Updates(other, clock, [fleet]))
+    assert converse(clock, 1, Updates(load, clock)) == [{}]
+
+
+def test_a_stake_that_lost_its_notice_in_a_storm_asks_as_soon_as_it_hears_frames_that_it_cannot_read(fleet):
+    (load, other), clock = two_stakes(fleet), Clock()
+    clock.t_s = 3 * 86400.0
+    for _ in range(5):
+        wiped, holder = Updates(load, clock), Updates(other, clock, [fleet])
+        for _ in range(200):
+            converse(clock, 1, wiped), converse(clock, 1, holder)
+        wiped.sift([Frame(clock.t_s, *wire.Framer(7, 0, 0, 1234, 243, 12).frames(b""))])
+        listened = wiped.must_listen
+        assert converse(clock, 25, wiped, holder)[0] == {BOUND: 6} and listened and not wiped.must_listen
+        next(fleet.glob("S1/*.notice")).unlink()

@@ -180,7 +180,10 @@ class Station:
         radio.ask_ranges(peers, until_s)
         while radio.is_ranging and (left_s := until_s - clock.timer_s()) > 0:
             self._poll(left_s, takes_requests=False)  # the stake takes nothing between `listen` and `speak`
-        notices = self._updates[0].speak(self._updates[1]) if self._updates else []
+        notices = []
+        if self._updates:
+            self._updates[0].lead_s = stake.now_s - now_s
+            notices = self._updates[0].speak(self._updates[1])
         output = stake.speak(radio.take_ranges())
         for payload in (*output.payloads, *notices):
             if clock.timer_s() <= stalled_s:
@@ -200,6 +203,8 @@ class Station:
         if sleep:
             check_sleep(sleep)
             sleep = sleep._replace(wake_on=sleep.wake_on + PIECES * bool(self._config.office_key))
+            if self._updates and self._updates[0].must_listen:
+                sleep = sleep._replace(listen=None)
         self._rest.take(sleep, relay_on, timer_s, self._booted_s)
         if self._battery:
             before, self._syncs = self._syncs, self.count_syncs()

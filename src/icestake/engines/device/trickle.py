@@ -52,11 +52,12 @@ class Trickle:
         self._pieces: dict[tuple[int, int, int], dict[int, bytes]] = {}
         self._unsent: set[int] = set()  # of a new notice
         self._asked: set[int] = set()
-        self._answered_s = -math.inf
+        self._answered_s = self._outranked_s = -math.inf
+        self._strangers_s: dict[bytes, float] = {}  # when each was last heard
 
     def offer(self, notice: Notice) -> None:
         if notice.rank > self.notice.rank:
-            self.notice, self._asked = notice, set()
+            self.notice, self._asked, self._outranked_s = notice, set(), -math.inf
             self._unsent = set(range(self._count))
             self._hurry()
 
@@ -72,6 +73,7 @@ class Trickle:
         _, number, check, place = _HEAD.unpack_from(payload)
         (count, place), rank, body = divmod(place, 16), (number, check), payload[_HEAD.size : -_CHECK_BYTES]
         if rank > self.notice.rank:
+            self._outranked_s = t_s
             self._hurry()
         if count and rank > self.notice.rank:
             self._assemble((*rank, count), place, body)
@@ -85,6 +87,17 @@ class Trickle:
             if rank < self.notice.rank and t_s >= self._answered_s + REPEAT_ROUNDS * self._round_s:
                 self._asked, self._answered_s = set(range(self._count)), t_s
         return True
+
+    def meet(self, stranger: bytes, t_s: float) -> None:
+        """Its frames cannot be read, so one of the two may lack a notice. An hour is too long to wait for that."""
+        if self._strangers_s.pop(stranger, -math.inf) < t_s - self._longest_s:
+            self._hurry()
+        self._strangers_s[stranger] = t_s
+        if len(self._strangers_s) > MOST_NEIGHBOURS:
+            del self._strangers_s[next(iter(self._strangers_s))]
+
+    def is_behind(self, t_s: float) -> bool:
+        return t_s < self._outranked_s + self._longest_s
 
     def speak(self, t_s: float, clock_s: float, pay: Callable[[int], bool]) -> list[bytes]:
         """Once a round. `pay` takes a payload's size out of the budget, if that has it."""

@@ -1,8 +1,10 @@
 """Keeps a device on its fleet's settings and release: stores the newest notice, and says when it must start anew."""
 
 import logging
+import math
 import os
 import random
+import zlib
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import replace
@@ -17,11 +19,19 @@ from icestake.engines.device.notice import MOST_BYTES, NONE, RELEASE, SUFFIX, Ch
 from icestake.engines.device.trickle import Trickle, digest
 from icestake.errors import UserError
 from icestake.files import listed, write_whole
-from icestake.stake.ports import Frame, address
+from icestake.stake.model import model_of
+from icestake.stake.ports import ADDRESS_BYTES, DAY_S, Frame, address
+from icestake.stake.radio import wire
 
 PROBLEMS_FILE = "problems.txt"  # in a gateway's uplink folder
 
 log = logging.getLogger(__name__)
+
+
+def _stranger(payload: bytes, seed: int) -> bytes:
+    """The address and boot number of a stake whose frame has other settings in its checksum, or else nothing."""
+    is_stakes = len(payload) >= wire.FRAMING_BYTES and wire.ANY_FRAME[0].fits(payload)
+    return payload[1 : 2 + ADDRESS_BYTES] if is_stakes and zlib.crc32(payload, seed) != wire.RESIDUE else b""
 
 
 class Updates:
@@ -41,27 +51,45 @@ class Updates:
         self._trickle = Trickle(address(config.told.id), self._key, NONE, config.told.round_s, random.Random())
         self._release = version("icestake")
         self._handover = Handover(config, clock, self._release)
+        self.lead_s = 0.0  # of the survey's time over the clock, once a stake knows it
+        self._booted_s, self._in_force_path, self._in_force = clock.timer_s(), self._path.with_suffix(".in-force"), b""
+        with suppress(OSError):
+            self._in_force = self._in_force_path.read_bytes()
         self._changes: Changes = {}
         self._problems: dict[str, str] = {}  # by topic
         self.apply()
 
     def sift(self, frames: list[Frame]) -> list[Frame]:
         """Takes its own frames, which are stamped by the boot timer, and returns the others."""
-        return [frame for frame in frames if not (self._key and self._trickle.hear(frame.payload, frame.t_s))]
+        if not self._key:
+            return frames
+        others, told = [frame for frame in frames if not self._trickle.hear(frame.payload, frame.t_s)], self.config.told
+        seed = wire.survey_seed(model_of(told.sheet, told.box, told.round_s), told.survey)
+        for t_s, payload in others:
+            if stranger := _stranger(payload, seed):
+                self._trickle.meet(stranger, t_s)
+        return others
+
+    @property
+    def must_listen(self) -> bool:
+        """Whether it may lack a notice. It could then read no frame that says when its neighbours' radios are on."""
+        timer_s, trickle = self._clock.timer_s(), self._trickle
+        may_have_lost_it = bool(self._key) and not trickle.notice.number and timer_s < self._booted_s + DAY_S
+        return may_have_lost_it or trickle.is_behind(timer_s)
 
     def speak(self, pay: Callable[[int], bool]) -> list[bytes]:
         clock, overhead = self._clock, self.config.told.sheet.radio.frame_overhead_bytes
         if not self._key:
             return []
-        return self._trickle.speak(clock.timer_s(), clock.now_s(), lambda size: pay(size + overhead))
+        return self._trickle.speak(clock.timer_s(), self._own_s(), lambda size: pay(size + overhead))
 
     def apply(self) -> bool:
         """Once a round, between wakes. Whether `config` is new. It does not return if another release takes over."""
         self._keep_newest()
         if not self._key:
             return False
-        before, agreed_s = self.config, self._trickle.agreed_s(self._clock.timer_s(), self._clock.now_s())
-        changes = dict(self._trickle.notice.changes_at(agreed_s))
+        self._note_in_force()
+        before, changes = self.config, dict(self._trickle.notice.changes_at(self._agreed_s()))
         self._change_release(str(changes.pop(RELEASE, self._handover.first)))
         if changes != self._changes:
             self._changes = changes
@@ -81,16 +109,36 @@ class Updates:
         notice, (release, settings) = self._trickle.notice, self._trickle.running
         # A neighbour changes after its next wake, and what it said before then is no longer so.
         changed_s = notice.at_s + 2 * self.config.told.round_s
-        has_changed = notice.number and notice.at_s <= self._clock.now_s()
+        has_changed = notice.number and notice.at_s <= self._own_s()
         differing = {
             f"{sender:012x}": "release" if each.release != release else "settings"
             for sender, each in sorted(self._trickle.neighbours.items())
             if (each.release, each.settings) != (release, settings) and not (has_changed and each.clock_s < changed_s)
         }
-        is_pending = self._trickle.agreed_s(self._clock.timer_s(), self._clock.now_s()) < notice.at_s
+        is_pending = self._agreed_s() < notice.at_s
         pending = {"at_s": notice.at_s, "changes": notice.after} if notice.number and is_pending else None
         state = {"notice": notice.number, "changes": self._changes, "pending": pending, "differing": differing}
         return {"release": self._release, "settings": state | {"problems": list(self._problems.values())}}
+
+    def _least_s(self) -> float:
+        notice = self._trickle.notice
+        return notice.at_s if notice.number and notice.signed == self._in_force else -math.inf
+
+    def _own_s(self) -> float:
+        return max(self._clock.now_s() + self.lead_s, self._least_s())
+
+    def _agreed_s(self) -> float:
+        return max(self._trickle.agreed_s(self._clock.timer_s(), self._own_s()), self._least_s())
+
+    def _note_in_force(self) -> None:
+        """Once a neighbour has seen the notice's time come too, no clock that goes back undoes it."""
+        notice, timer_s = self._trickle.notice, self._clock.timer_s()
+        others_s = (each.clock_s + timer_s - each.heard_s for each in self._trickle.neighbours.values())
+        is_due = notice.number and min(self._agreed_s(), max(others_s, default=-math.inf)) >= notice.at_s
+        if is_due and notice.signed != self._in_force:
+            with suppress(OSError):  # reported with the notice itself
+                write_whole(self._in_force_path, notice.signed)
+                self._in_force = notice.signed
 
     def _keep_newest(self) -> None:
         stored = b""
