@@ -6,11 +6,12 @@ Entry: upkeep-5
 
 **Cause.** A replaced file was known by its inode, which `cp` keeps.
 
-**Fix.** Before each use of its disk a stake compares the size and time of both files with those that it left, and at each wake SQLite's `data_version` too. The old contents are gone by then, so it ends as in a crash.
-Its next life is refilled by its neighbours and its host.
+**Fix.** Before each use of its disk a stake compares the size and time of both files with those that it left, and at each wake SQLite's `data_version` too. The contents are gone by then,
+so it keeps an image and the commits since in a file without a name, and writes the disk again from that.
 
-**What lost.** Treating it as damage begins a new life only in the ledger, and a host restores its own copies only at a boot.
+**What failed.** My first fix only restarted the stake, as the tester had suggested. The find still lost its reading: both ends had been written over, and a host gives readings back only when it starts or stops.
+Closing such a disk also ran a checkpoint, which copied a foreign log's zeros over the file's header. A second connection now stays open across the close.
 
-**Cost.** Two `stat` calls for each use of the disk. `touch` restarts a stake.
+**Cost.** Two `stat` calls for each use of the disk, one unsynced write for each commit, one more open file, and up to twice the disk's size plus 32 KiB. A crash between the copy and the next wake leaves an old disk.
 
-**Test:** `test_a_disk_that_a_backup_was_copied_over...` in `tests/storage/test_sqlite.py`, and one in `tests/engines/device/test_mishaps.py`.
+**Tests:** `test_a_disk_that_a_backup_is_copied_over...` and the next in `tests/storage/test_sqlite.py`.

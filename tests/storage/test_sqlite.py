@@ -279,18 +279,35 @@ def test_a_slot_that_an_earlier_release_rewrote_after_this_one_is_read(path):
 
 @pytest.mark.parametrize("copy", [shutil.copy, shutil.copy2])
 @pytest.mark.parametrize("pattern", ["*", "*.sqlite", "*-wal"])
-def test_a_disk_that_a_backup_was_copied_over_serves_no_more_until_it_is_opened_anew(tmp_path, copy, pattern):
+@pytest.mark.parametrize("commits", [1, 150])
+def test_a_disk_that_a_backup_is_copied_over_is_written_again(tmp_path, copy, pattern, commits):
     (folder := tmp_path / "data").mkdir()
     with closing(SqliteDisk(path := disk_path(folder, "own"))) as disk:
         disk.commit(Changes(add=some(5)))
         shutil.copytree(folder, tmp_path / "backup")
-        time.sleep(0.02)  # files' times are coarse
+        disk.commit(Changes(add=some(5, 5)))
+        disk.close()
+        count = 10
+        for use in disk.keep_in_place, disk.peers, lambda: disk.commit(Changes(evidence_s=1.0)):
+            for _ in range(commits):
+                count += 1
+                disk.commit(Changes(add=some(1, count - 1), slots=[("lost", b"%d" % count)]))
+            time.sleep(0.02)  # files' times are coarse
+            for each in (tmp_path / "backup").glob(pattern):
+                copy(each, folder)
+            use()
+            assert sorted(read_disk(path)) == sorted(some(count)) and disk.slot("lost") == b"%d" % count
+
+
+def test_without_a_shadow_a_disk_that_was_written_over_counts_as_damaged(path, monkeypatch):
+    monkeypatch.setattr("os.O_TMPFILE", 0)
+    with closing(SqliteDisk(path)) as disk:
+        disk.commit(Changes(add=some(5)))
+        old = (log := path.with_name(f"{path.name}-wal")).read_bytes()
         disk.commit(Changes(add=some(5, 5)))
         time.sleep(0.02)
-        for each in (tmp_path / "backup").glob(pattern):
-            copy(each, folder)
-        for use in disk.keep_in_place, disk.peers, lambda: disk.commit(Changes(add=some(1, 10))):
-            if (copy, pattern) != (shutil.copy2, "*.sqlite"):  # that file has not changed since the backup
-                with pytest.raises(Exception, match="written over"):
-                    use()
-    assert set(read_disk(path)) >= set(some(5))
+        log.write_bytes(old)
+        with pytest.raises(DiskDamagedError, match="written over"):
+            disk.peers()
+        disk.set_aside()
+        assert sorted(read_disk(path)) == sorted(some(5))

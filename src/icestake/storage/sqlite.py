@@ -16,6 +16,7 @@ from icestake.files import identity, make_folder, read_around, refuse_unreadable
 from icestake.stake.ledger.disk import ALL_TIME_S, Changes, DiskDamagedError, DiskError, Entry, each_once
 from icestake.stake.ports import Reading, address
 from icestake.storage import wal
+from icestake.storage.shadow import Shadow
 
 FORMAT_VERSION = 2
 SUFFIX = ".sqlite"
@@ -64,16 +65,6 @@ _WRITE_CODES = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE, sqlite3.SQLITE_
 _DAMAGE_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
 
 
-class OverwrittenError(Exception):
-    """Another program has written into an open disk, as `cp` does. It is no `DiskError`: the stake must restart.
-
-    All that it remembers of its disk may be false, and only a new life is refilled.
-    """
-
-    def __str__(self) -> str:
-        return f"another program has written over {self.args[0]}"
-
-
 def disk_path(folder: Path, stake_id: str) -> Path:
     """The stake's file in `folder`. The start of the name is a hint for people; the address identifies it."""
     hint = re.sub(r"[^A-Za-z0-9]", "_", stake_id[:24]) or "_"
@@ -101,69 +92,27 @@ class SqliteDisk:
         self._is_read_only = self._has_failed_write = False
         self._opened: tuple[object, object] | None = None  # the identities of the file and its log
         self._stamps: dict[object, object] = {}  # of those two, as this connection left them
-        self._data_version, self._was_overwritten = 0, False
+        self._data_version, self._shadow = 0, Shadow(os.path.dirname(self._file))
 
     @property
     def path(self) -> Path:
         return Path(self._file)
 
     def commit(self, changes: Changes) -> None:
-        self._refuse_overwritten()
+        self._undo_overwriting()
+        self._stamps = {}
         try:
-            self._stamps = {}
             self._commit(changes)
         finally:
             self._stamps = _stamps_of(self._file) if self._connection else {}
-        self._put_back()
-
-    def _commit(self, changes: Changes) -> None:
-        if self._has_failed_write:  # a commit's padding ends after its sync, and may have gone with the failed one
-            with disk_errors(self._file):
-                _write_log_again(self._file)
-            self._has_failed_write = False
-        with self._open(to_write=True) as cursor:
-            cursor.execute("BEGIN IMMEDIATE")
-            for entry in changes.drop:
-                cursor.execute(f"DELETE FROM logs {_ONE_ROW}", _row_key(entry))
-            for entry in changes.new_entries(self.owner):
-                cursor.execute(_INSERT, _row(entry))
-            for entry in changes.confirmed:
-                self._mark(cursor, entry, unconfirmed=False)
-            for entry in changes.collected:
-                self._mark(cursor, entry, collected=True)
-            if changes.evidence_s is not None:
-                cursor.execute("UPDATE stake SET evidence_s = ?", (changes.evidence_s,))
-            if changes.memo is not None:
-                cursor.execute("UPDATE stake SET memo = ?", (changes.memo,))
-            if changes.slots:
-                cursor.execute(_DROP_STALE_CRC)
-            checksums = [(name + _SLOT_CRC, _slot_crc(state)) for name, state in changes.slots]
-            cursor.executemany("REPLACE INTO slots VALUES (?, ?)", [*changes.slots, *checksums])
-            cursor.execute("COMMIT")
-            self.syncs += 1
-            if changes.drop or changes.add or changes.enter or changes.confirmed:
-                cursor.execute(_WITNESS)
+        self.keep_in_place()
 
     def keep_in_place(self) -> None:
-        """Writes the disk anew if its files were removed or replaced while open. SQLite would never notice.
-
-        It is for an engine to call between wakes, and raises `OverwrittenError` if it is too late for that.
-        """
-        if not self._is_overwritten():
-            self._put_back()
-            with suppress(sqlite3.Error):  # a copy that ended during a commit shows only in the log's index
-                if self._connection and self._stamps:
-                    self._was_overwritten |= _data_version(self._connection) != self._data_version
-        if self._was_overwritten:
-            raise OverwrittenError(self._file)
-
-    def _put_back(self) -> None:
+        """Writes the disk anew if its files were removed, replaced or written over. SQLite would never notice."""
+        self._undo_overwriting(is_thorough=True)
         with disk_errors(self._file):
             if self._connection and not self._is_read_only and self._opened and self._opened != self._identities():
-                make_folder(self.path.parent)
-                write_whole(Path(self._file + _SALVAGED), self._connection.serialize())
-                self._disconnect()
-                self._connect(to_write=True)
+                self._write_anew(self._connection.serialize())
 
     def log(self, peer: int, first_s: int = ALL_TIME_S[0], last_s: int = ALL_TIME_S[1]) -> list[Entry]:
         return self._select("peer = ? AND t_s BETWEEN ? AND ? ORDER BY t_s, a, b, key", peer, first_s, last_s)
@@ -200,16 +149,67 @@ class SqliteDisk:
     def close(self) -> None:
         self._opened = None
         self._disconnect()
+        self._shadow.close()
 
-    def _is_overwritten(self) -> bool:
-        found = _stamps_of(self._file) if self._stamps else {}
-        has_changed = any(self._stamps.get(file, now) != now for file, now in found.items())
-        self._was_overwritten |= has_changed
-        return has_changed
+    def _commit(self, changes: Changes) -> None:
+        if self._has_failed_write:  # a commit's padding ends after its sync, and may have gone with the failed one
+            with disk_errors(self._file):
+                _write_log_again(self._file)
+            self._has_failed_write = False
+        with self._open(to_write=True) as cursor:
+            self._apply(cursor, changes)
+            self._shadow.follow(changes, cursor.connection.serialize)
+            self.syncs += 1
+            if changes.drop or changes.add or changes.enter or changes.confirmed:
+                cursor.execute(_WITNESS)
 
-    def _refuse_overwritten(self) -> None:
-        if self._is_overwritten():
-            raise DiskDamagedError(str(OverwrittenError(self._file)))
+    def _apply(self, cursor: sqlite3.Cursor, changes: Changes) -> None:
+        cursor.execute("BEGIN IMMEDIATE")
+        for entry in changes.drop:
+            cursor.execute(f"DELETE FROM logs {_ONE_ROW}", _row_key(entry))
+        for entry in changes.new_entries(self.owner):
+            cursor.execute(_INSERT, _row(entry))
+        for entry in changes.confirmed:
+            self._mark(cursor, entry, unconfirmed=False)
+        for entry in changes.collected:
+            self._mark(cursor, entry, collected=True)
+        if changes.evidence_s is not None:
+            cursor.execute("UPDATE stake SET evidence_s = ?", (changes.evidence_s,))
+        if changes.memo is not None:
+            cursor.execute("UPDATE stake SET memo = ?", (changes.memo,))
+        if changes.slots:
+            cursor.execute(_DROP_STALE_CRC)
+        checksums = [(name + _SLOT_CRC, _slot_crc(state)) for name, state in changes.slots]
+        cursor.executemany("REPLACE INTO slots VALUES (?, ?)", [*changes.slots, *checksums])
+        cursor.execute("COMMIT")
+
+    def _is_overwritten(self, is_thorough: bool = False) -> bool:
+        """By another program, such as `cp`. A copy that ended during a commit shows only in the log's index."""
+        if not (self._connection and self._stamps):
+            return False
+        if any(self._stamps.get(file, now) != now for file, now in _stamps_of(self._file).items()):
+            return True
+        with suppress(sqlite3.Error):
+            return is_thorough and _data_version(self._connection) != self._data_version
+        return False
+
+    def _undo_overwriting(self, is_thorough: bool = False) -> None:
+        if not self._is_overwritten(is_thorough):
+            return
+        if not (shadow := self._shadow.read()):
+            raise DiskDamagedError(f"another program has written over {self._file}")
+        image, commits = shadow
+        with disk_errors(self._file), closing(sqlite3.connect(":memory:", isolation_level=None)) as whole:
+            whole.deserialize(image[:_WRITE_VERSION_AT] + b"\1\1" + image[_WRITE_VERSION_AT + 2 :])  # with no log
+            for changes in commits:
+                self._apply(whole.cursor(), changes)
+            self._write_anew(whole.serialize())
+
+    def _write_anew(self, image: bytes) -> None:
+        make_folder(self.path.parent)
+        write_whole(Path(self._file + _SALVAGED), image)
+        self._disconnect()
+        self._connect(to_write=True)
 
     def _disconnect(self) -> None:
         if self._connection is not None:
@@ -239,7 +239,7 @@ class SqliteDisk:
 
     @contextmanager
     def _open(self, to_write: bool = False) -> Iterator[sqlite3.Cursor]:
-        self._refuse_overwritten()
+        self._undo_overwriting()
         if to_write and self._is_read_only:
             self._disconnect()
         connection = self._connection or self._connect(to_write)
@@ -267,6 +267,7 @@ class SqliteDisk:
                 self._connection = _connect_to_write(self._file)
                 self._prepare(self._connection)
                 _lengthen_log(self._file)
+                self._shadow.begin(self._connection.serialize())
                 self._data_version = _data_version(self._connection)
                 self._opened, self._stamps = self._identities(), _stamps_of(self._file)
                 return self._connection
@@ -302,28 +303,6 @@ class SqliteDisk:
             _create(connection, rows)
         if has_log or rows:  # an earlier life may have died between a commit and its witness
             connection.execute(_WITNESS)
-
-
-def _close_untouched(connection: sqlite3.Connection, path: Path) -> None:
-    """The last connection to close would copy the log into the file, by an index that no longer fits it."""
-    with suppress(sqlite3.Error), closing(sqlite3.connect(f"{path.absolute().as_uri()}?mode=ro", uri=True)) as last:
-        with suppress(sqlite3.Error):
-            last.execute("PRAGMA schema_version")
-        connection.close()
-
-
-def _data_version(connection: sqlite3.Connection) -> int:
-    return connection.execute("PRAGMA data_version").fetchone()[0]
-
-
-def _stamps_of(path: str) -> dict[object, object]:
-    """The size and the time of the last write, by the identity of a disk's file and of its log."""
-    stamps: dict[object, object] = {}
-    for name in path, f"{path}-wal":
-        with suppress(OSError):
-            found = os.stat(name)
-            stamps[found.st_dev, found.st_ino] = found.st_size, found.st_mtime_ns
-    return stamps
 
 
 def read_disk(path: Path) -> list[Reading]:
@@ -464,6 +443,28 @@ def _finish_setting_aside(path: Path) -> None:
     move_aside(path, DAMAGED)
     Path(f"{path}{_SALVAGED}").replace(path)
     sync_folder(path.parent)
+
+
+def _close_untouched(connection: sqlite3.Connection, path: Path) -> None:
+    """The last connection to close would copy the log into the file, by an index that no longer fits it."""
+    with suppress(sqlite3.Error), closing(sqlite3.connect(f"{path.absolute().as_uri()}?mode=ro", uri=True)) as last:
+        with suppress(sqlite3.Error):
+            last.execute("PRAGMA schema_version")
+        connection.close()
+
+
+def _data_version(connection: sqlite3.Connection) -> int:
+    return connection.execute("PRAGMA data_version").fetchone()[0]
+
+
+def _stamps_of(path: str) -> dict[object, object]:
+    """The size and the time of the last write, by the identity of a disk's file and of its log."""
+    stamps: dict[object, object] = {}
+    for name in path, f"{path}-wal":
+        with suppress(OSError):
+            found = os.stat(name)
+            stamps[found.st_dev, found.st_ino] = found.st_size, found.st_mtime_ns
+    return stamps
 
 
 def _connect_to_write(path: str) -> sqlite3.Connection:

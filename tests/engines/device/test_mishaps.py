@@ -3,7 +3,6 @@
 import fcntl
 import json
 import os
-import shutil
 import socket
 import subprocess
 import sys
@@ -59,17 +58,6 @@ def test_a_stake_starts_and_stops_though_its_log_is_stalled(path):
         await_rounds(path, 2)
         process.terminate()
         assert process.wait(120) == 0
-
-
-def test_a_stake_starts_again_when_a_backup_is_copied_over_its_disk(path):
-    with (log := path.with_name("log")).open("w") as file, running(path, stdout=subprocess.DEVNULL, stderr=file):
-        await_rounds(path, 2)
-        backup = shutil.copy(disk := load_config(path).disk, path.with_name("backup"))
-        for _ in range(5):  # a copy that ends within one of the stake's own commits goes unseen
-            if "written over" not in log.read_text():
-                shutil.copy(backup, disk)
-                await_rounds(path, 10)
-        assert "written over" in log.read_text()
 
 
 def test_a_secret_from_a_windows_editor_is_the_same_or_is_refused(tmp_path):

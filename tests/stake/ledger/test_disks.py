@@ -186,8 +186,8 @@ def test_a_stake_that_sets_its_disk_aside_goes_on_with_the_refills_that_it_owes(
     wiped.neighbours.remove(holder), holder.neighbours.remove(wiped)
     holder.ledger.hear(wiped.address, wiped.ledger.head, net.t_s)
     net.run(1)
-    with closing(sqlite3.connect(holder.disk.path)) as connection, connection:
-        connection.execute("UPDATE logs SET range_m = 1 WHERE t_s = 0 AND peer = ?", (other.address,))
+    holder.disk._connection.execute("UPDATE logs SET range_m = 1 WHERE t_s = 0 AND peer = ?", (other.address,))
+    holder.disk._stamps.clear()  # decay leaves no sign of a write, which would simply be undone
     net.restart(other)
     net.run(10)
     wiped.neighbours.append(holder), holder.neighbours.append(wiped)

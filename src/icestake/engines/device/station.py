@@ -35,7 +35,6 @@ from icestake.stake.clock import logbook
 from icestake.stake.clock.slew import QUEUE_S
 from icestake.stake.ledger.disk import DiskError
 from icestake.stake.ports import DAY_S, Frame, Gauges, Pattern, Relaying, Sleep, StakeLike
-from icestake.storage.sqlite import OverwrittenError
 from icestake.world.dozing import check_sleep
 
 RANGING_SHARE = 0.5  # of a round: the longest wait for the radio's answers ...
@@ -54,10 +53,7 @@ def run(path: Path, speedup: float | None = None, publish: Publish | None = None
     outbox = Path(config.devices.uplink) / PROBLEMS_FILE if config.devices.uplink else None
     updates = Updates(partial(load_config, path), clock, inboxes, outbox)
     for changes in itertools.count():
-        try:
-            _run_until_changed(updates, clock, publish, is_warm=changes > 0)
-        except OverwrittenError as error:
-            log.warning("%s; the stake starts again, and its neighbours will refill it", error)
+        _run_until_changed(updates, clock, publish, is_warm=changes > 0)
 
 
 def _run_until_changed(updates: Updates, clock: Clock, publish: Publish | None, is_warm: bool) -> None:

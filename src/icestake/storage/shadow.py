@@ -1,0 +1,59 @@
+"""An open disk's contents again, in a file without a name, which `cp` therefore cannot write over.
+
+It is an image and the commits since. It is never synced, and ends with the process.
+"""
+
+import io
+import os
+import pickle
+from collections.abc import Callable
+from contextlib import suppress
+
+from icestake.stake.ledger.disk import Changes
+
+_SLACK_BYTES = 1 << 15  # the commits may pass the image's size by so much, before a new image replaces them
+
+
+class Shadow:
+    """It never raises. If its file system is full, or has no such files, there is none."""
+
+    def __init__(self, folder: str) -> None:
+        self._folder, self._image_bytes = folder or ".", 0
+        self._file: io.FileIO | None = None
+
+    def begin(self, image: bytes) -> None:
+        self.close()
+        with suppress(OSError):
+            self._file = io.FileIO(os.open(self._folder, os.O_TMPFILE | os.O_RDWR, 0o600), "r+")
+        self._image_bytes = len(image)
+        self._append(image)
+
+    def follow(self, changes: Changes, image: Callable[[], bytes]) -> None:
+        """Takes a commit that has been made. `image` gives the disk with it."""
+        if self._file and self._file.tell() > 2 * self._image_bytes + _SLACK_BYTES:
+            self.begin(image())
+        else:
+            self._append(pickle.dumps(changes))
+
+    def read(self) -> tuple[bytes, list[Changes]] | None:
+        with suppress(OSError):
+            if self._file:
+                self._file.seek(0)
+                stream = io.BytesIO(data := self._file.readall())
+                image, commits = stream.read(self._image_bytes), []
+                while stream.tell() < len(data):
+                    commits.append(pickle.load(stream))
+                return image, commits
+        return None
+
+    def close(self) -> None:
+        file, self._file = self._file, None
+        with suppress(OSError):
+            if file:
+                file.close()
+
+    def _append(self, data: bytes) -> None:
+        with suppress(OSError):
+            if self._file and self._file.write(data) == len(data):
+                return
+        self.close()
