@@ -299,8 +299,8 @@ def test_a_disk_that_a_backup_is_copied_over_is_written_again(tmp_path, copy, pa
             assert sorted(read_disk(path)) == sorted(some(count)) and disk.slot("lost") == b"%d" % count
 
 
-def test_without_a_shadow_a_disk_that_was_written_over_counts_as_damaged(path, monkeypatch):
-    monkeypatch.setattr("os.O_TMPFILE", 0)
+def test_without_a_shadow_a_disk_that_was_written_over_counts_as_damaged(path):
+    path.with_name(f"{path.name}.shadow").mkdir()
     with closing(SqliteDisk(path)) as disk:
         disk.commit(Changes(add=some(5)))
         old = (log := path.with_name(f"{path.name}-wal")).read_bytes()

@@ -15,18 +15,22 @@ _SLACK_BYTES = 1 << 15  # the commits may pass the image's size by so much, befo
 
 
 class Shadow:
-    """It never raises. If its file system is full, or has no such files, there is none."""
+    """It never raises. If its file system is full, there is none."""
 
-    def __init__(self, folder: str) -> None:
-        self._folder, self._image_bytes = folder or ".", 0
+    def __init__(self, disk: str) -> None:
+        self._name, self._image_bytes = f"{disk}.shadow", 0
         self._file: io.FileIO | None = None
 
     def begin(self, image: bytes) -> None:
-        self.close()
-        with suppress(OSError):
-            self._file = io.FileIO(os.open(self._folder, os.O_TMPFILE | os.O_RDWR, 0o600), "r+")
+        try:
+            if not self._file:
+                self._file = io.FileIO(self._name, "w+")
+                os.unlink(self._name)
+            self._file.truncate(self._file.seek(0))
+        except OSError:
+            self.close()
         self._image_bytes = len(image)
-        self._append(image)
+        self._append(pickle.dumps(image))
 
     def follow(self, changes: Changes, image: Callable[[], bytes]) -> None:
         """Takes a commit that has been made. `image` gives the disk with it."""
@@ -40,7 +44,7 @@ class Shadow:
             if self._file:
                 self._file.seek(0)
                 stream = io.BytesIO(data := self._file.readall())
-                image, commits = stream.read(self._image_bytes), []
+                image, commits = pickle.load(stream), []
                 while stream.tell() < len(data):
                     commits.append(pickle.load(stream))
                 return image, commits

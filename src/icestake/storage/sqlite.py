@@ -92,7 +92,7 @@ class SqliteDisk:
         self._is_read_only = self._has_failed_write = False
         self._opened: tuple[object, object] | None = None  # the identities of the file and its log
         self._stamps: dict[object, object] = {}  # of those two, as this connection left them
-        self._data_version, self._shadow = 0, Shadow(os.path.dirname(self._file))
+        self._data_version, self._shadow = 0, Shadow(self._file)
 
     @property
     def path(self) -> Path:
