@@ -12,6 +12,8 @@ Votes were chosen over a mean, which one fast crevasse would carry for two hops 
 **The same bar ended on no evidence.** Rates span 20 days, so a field that stopped opening became clear with its crevasses open. Ground that was spreading at a fixed search now rides on with the ice,
 for as long as most links of its stakes are 0.5 m longer than at first.
 
+**Its limit was 5% of the whole survey's speed**, so a slow margin beside a fast stream was never barred. A slower stake now goes by its own.
+
 **Cost.** None in the calm and shearing surveys of the tests. Sound ice that spread fast for a time stays closed until it is inspected.
 
-**Tests.** The last two of `tests/field/zones/test_stretched.py`.
+**Tests.** The last three of `tests/field/zones/test_stretched.py`.

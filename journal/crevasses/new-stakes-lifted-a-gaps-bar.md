@@ -13,6 +13,9 @@ Reading the code showed two more ways off that bar. It ended when the link's end
 - A link whose ends have leapt apart since its last reading is barred until it is read again or they are back, whatever joins them. This needs no alarm.
   A leap is a quarter of a range beyond the flow between two stops of the trail, or 5 m under a `cut`, so links that shear slowly out of range do not count.
 
+Those two were not enough. In one of six further surveys the crew came ten minutes after the gap. Its stakes heard both banks, so no `cut` was ever raised, and they were usable four rounds before the far rim was.
+So a link is also barred while one end has no place and has found new neighbours since.
+
 **Not chosen.** Asking only whether the ends are further apart than their last range. That is true of every link that a shear margin has carried out of range.
 
 | metres of three lines along the gap on clear ground, seeds 1 to 3 | before it opens | 10 to 90 minutes after the planting |

@@ -219,7 +219,10 @@ class Snapshot:
     def place(self, point: Point) -> tuple[float, float]:
         """Raises `NoRouteError` for a stake that is not usable, since its point may be far from it."""
         if not isinstance(point, str):
-            x, y = shapely.Point(point).coords[0][:2]
+            try:
+                x, y = shapely.Point(point).coords[0][:2]
+            except (TypeError, ValueError, IndexError):
+                raise UserError(f"{point!r} is no place; give (x, y) or a stake's id, and `via` as a list") from None
             return x, y
         moment, stakes = self.moment, self.moment.stakes
         if point not in stakes.names:

@@ -1,5 +1,6 @@
 """Times and spans as users give them."""
 
+import math
 import re
 from datetime import UTC, datetime, timedelta
 from numbers import Real
@@ -22,7 +23,7 @@ def span_s(span: Span) -> float:
             raise UserError(f"{span!r} is not a time such as 5400, 90m, 1.5h or 10d")
         return float(match[1]) * _UNITS_S[match[2].lower()]
     seconds: object = span.total_seconds() if isinstance(span, timedelta) else span
-    if not (isinstance(seconds, Real) and float(seconds) >= 0):
+    if not (isinstance(seconds, Real) and 0 <= float(seconds) < math.inf):
         raise UserError(f"{span!r} is no number of seconds, from 0 up")
     return float(seconds)
 

@@ -66,6 +66,8 @@ def test_a_route_keeps_off_what_it_is_told_to_avoid(now, ends):
         ({"avoid": [shapely.LineString([(0, 0), (1e7, 1e7)])]}, "not a valid polygon"),
         ({"avoid": shapely.box(8, 46, 9, 47)}, "outside the survey"),
         ({"margin_m": -20}, "margin"),
+        ({"lasting": float("inf")}, "no number of seconds"),
+        ({"via": (425_000, 5_150_000)}, "is no place"),
     ],
 )
 def test_a_route_refuses_what_it_would_pass_over(now, ends, keys, cause):

@@ -71,9 +71,9 @@ class Team:
         assert select.select([self.ports[name]], [], [], 60)[0]
         self.console._poll(0.0)
 
-    def hear(self, kind, edition):
+    def hear(self, kind, edition, is_ours=True):
         told = self.config.told
-        survey = wire.survey_seed(model_of(told.sheet, told.box, told.round_s), told.survey)
+        survey = wire.survey_seed(model_of(told.sheet, told.box, told.round_s), told.survey) ^ (not is_ours)
         self.tell("radio", pack("HEARD", 0, frames.Editions(survey, edition).seal(kind, edition, b"\1").hex()))
 
     def live(self, rounds, quality=1):
@@ -125,6 +125,15 @@ def test_a_clock_that_is_seconds_slow_drops_no_news(team, monkeypatch):
     monkeypatch.setattr(Handheld, "_take", lambda _, kind, edition, *rest: taken.append((kind, edition)))
     team.hear(frames.ALERT, 2)
     assert team.live(1).clear.area and taken == [(frames.ALERT, 2)]
+
+
+def test_the_frames_of_another_survey_do_not_keep_it_in_touch(team):
+    for is_ours in (True, False):
+        for _ in range(12):
+            team.hear(frames.PULSE, 1, is_ours)
+            team.tell("radio", pack("HEARD", 0, "10" * 20))
+            team.live(1)
+        assert team.console._handheld._shows_nothing != is_ours
 
 
 def test_it_says_so_if_its_date_is_a_whole_day_off(team):

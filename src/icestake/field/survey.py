@@ -30,7 +30,14 @@ from icestake.field.places import TIGHT_M, longest_axis_m
 from icestake.field.plan.terrain import Terrain, read_terrain
 from icestake.field.present import behind_s, present_s
 from icestake.field.zones.bars import Bar, Lifts, bars_over, link_bars
-from icestake.field.zones.broken_links import cut_since_s, less_carried_off, less_necks, parted_links, torn_links
+from icestake.field.zones.broken_links import (
+    cut_since_s,
+    deserted_links,
+    less_carried_off,
+    less_necks,
+    parted_links,
+    torn_links,
+)
 from icestake.field.zones.inspections import in_force, read_inspections, ridden_on
 from icestake.field.zones.silenced import silenced_bars
 from icestake.field.zones.stretched import around, still_stretched, stretched_ground, stretched_stakes
@@ -320,10 +327,13 @@ class Moment:
         return link_rates(self.survey.ranging, self.t_s, self.stakes)
 
     @property
-    def m_per_day(self) -> float:
-        """The ice's usual speed."""
+    def m_per_day(self) -> np.ndarray:
+        """The speed of each stake, up to the usual one. The ice of a slow margin is no rougher for a fast stream."""
         usable = self.stakes.take(self.stakes.usable)
-        return DAY_S * float(np.median(np.hypot(usable.vx, usable.vy))) if len(usable) else math.inf
+        own = DAY_S * np.hypot(usable.vx, usable.vy)
+        speeds = np.full(len(usable.names), np.median(own) if len(own) else math.inf)
+        np.minimum.at(speeds, usable.stake, own)
+        return speeds
 
     @property
     def _stretched(self) -> shapely.Geometry:
@@ -443,8 +453,12 @@ class Moment:
         cut_s = cut_since_s(links, self._unanswered, self.stakes.names)
         torn = torn_links(survey.ranging, self.t_s, self._places_of_banks(cut_s), survey.range_m, cut_s)
         parted = parted_links(links, self.t_s, self._trail, cut_s, survey.map_scale)
-        found = [each for each in (torn, parted.take(~np.isin(parted.link, torn.link))) if len(each.link)]
-        bars = [bar for each in found for bar in link_bars(each, links, self._trail, shapely.Polygon())]
+        is_adrift = np.isnan(self.places[:, 0])
+        is_adrift[self.stakes.stake[self.vanished]] = False
+        found = torn, parted.take(~np.isin(parted.link, torn.link)), deserted_links(links, self.t_s, is_adrift)
+        bars = [
+            bar for each in found if len(each.link) for bar in link_bars(each, links, self._trail, shapely.Polygon())
+        ]
         return bars + self._silenced(cut_s)
 
     def _silenced(self, cut_s: np.ndarray) -> list[Bar]:

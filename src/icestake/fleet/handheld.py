@@ -175,7 +175,7 @@ class Console:
         if self._handheld and clock_s + self._time.lead_s < self._woke_s:
             self._start_again()
         self._timing.hear([each._replace(t_s=each.t_s + clock_s - timer_s) for each in heard])
-        self._time.hear(clock_s, heard)
+        heard = self._time.sift(clock_s, heard)
         now_s = clock_s + self._time.lead_s
         is_sure = self._knows_the_time(clock_s, timer_s) and not self._is_lost
         if now_s >= 0 and self._fix:

@@ -1,6 +1,7 @@
 """Whether a handheld's clock is good enough to read the stakes' news by, and to tell when their word runs out."""
 
 import math
+import zlib
 from collections.abc import Sequence
 
 from icestake.engines.device.config import Config
@@ -29,21 +30,29 @@ class Timekeeper:
         self._missed_until_s = -math.inf  # it has dropped news of the edition that begins then
         self._unread, self._read_edition = 0, -math.inf
 
-    def hear(self, clock_s: float, heard: Sequence[Frame]) -> None:
-        for _, frame in heard:
-            newest = self._calendar.edition(clock_s + self.lead_s)
-            if frames.kind_and_edition(frame, newest)[0] not in _NEWS:
-                continue
-            later = range(newest, newest + _EDITIONS_AHEAD + 1)
-            edition = next((each for each in later if frames.Editions(self._survey, each).is_sound(frame)), None)
-            if edition is None:
-                self._unread += 1
-                continue
-            self._unread, self._read_edition = 0, edition
-            if (early_s := self._calendar.time_s(edition) - clock_s) <= self._tolerance_s:
-                self.lead_s = max(self.lead_s, math.ceil(early_s))
-            else:
-                self._missed_until_s = max(self._missed_until_s, clock_s + early_s)
+    def sift(self, clock_s: float, heard: Sequence[Frame]) -> list[Frame]:
+        """Returns those of this survey. Any others would pass for a sign that news could come."""
+        return [frame for frame in heard if self._reads(clock_s, frame.payload)]
+
+    def _reads(self, clock_s: float, frame: bytes) -> bool:
+        if frame < frames.FIRST:
+            return zlib.crc32(frame, self._survey) == wire.RESIDUE
+        newest = self._calendar.edition(clock_s + self.lead_s)
+        later = range(newest, newest + _EDITIONS_AHEAD + 1)
+        edition = next((each for each in later if frames.Editions(self._survey, each).is_sound(frame)), None)
+        if frames.kind_and_edition(frame, newest)[0] in _NEWS:
+            self._note_news(clock_s, edition)
+        return edition is not None
+
+    def _note_news(self, clock_s: float, edition: int | None) -> None:
+        if edition is None:
+            self._unread += 1
+            return
+        self._unread, self._read_edition = 0, edition
+        if (early_s := self._calendar.time_s(edition) - clock_s) <= self._tolerance_s:
+            self.lead_s = max(self.lead_s, math.ceil(early_s))
+        else:
+            self._missed_until_s = max(self._missed_until_s, clock_s + early_s)
 
     def problem(self, clock_s: float, day_s: float) -> tuple[str, str]:
         """And its details. `day_s` is the time since midnight, by the receiver."""

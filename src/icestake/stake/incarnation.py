@@ -113,7 +113,8 @@ class Incarnation:
         anchors.beacons.remembered = memo.beacons
         restarted_s = now_s if now_s >= FIRST_BOOT_ROUNDS * model.round_s else None
         new_until_s = new_disk_until_s(disk, restarted_s if ledger.evidence_s is None else None)
-        self._mapper = Mapper(neighbours, alarms, budget, disk, model, seed, "map" not in without, new_until_s)
+        unheard = self._failure_detector.unheard
+        self._mapper = Mapper(neighbours, alarms, budget, disk, model, seed, "map" not in without, new_until_s, unheard)
         if timetable and takes_turns(model):
             self._mapper.lease.silence.keep_turns(tag_of(own), part_of)
         self._unranged = UnrangedLinks(neighbours, alarms, model, self._failure_detector.sought)

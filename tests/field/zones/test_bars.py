@@ -181,14 +181,17 @@ def test_a_silent_district_is_barred_once_its_rim_is_cut(tmp_path):
 
 
 @pytest.mark.parametrize("slip_m", [0, 200])
-@pytest.mark.parametrize(("is_cut", "knows"), [(True, True), (False, True), (True, False)])
-def test_new_stakes_on_the_rims_of_a_gap_do_not_lift_its_bar(tmp_path, slip_m, is_cut, knows):
-    """It opens by 60 m in hour 6, and they come in hour 12. The far bank may not know that it has moved."""
+@pytest.mark.parametrize(("is_cut", "place"), [(True, "new"), (False, "new"), (True, "old"), (False, "none")])
+def test_new_stakes_on_the_rims_of_a_gap_do_not_lift_its_bar(tmp_path, slip_m, is_cut, place):
+    """It opens by 60 m in hour 6, and they come in hour 12. The far bank may keep its old place, or have none."""
     new = np.array([(x, y) for y in range(215, 360, 45) for x in (241, 313)])
     is_east, is_new = np.append(XY[:, 0] > 247, np.zeros(len(new), bool)), np.arange(len(XY) + len(new)) >= len(XY)
     track = moving(is_east, lambda hour: np.multiply((60, slip_m), hour > 6), np.vstack([XY, new]))
     run = write(tmp_path, track, 30, runs=lambda hour: ~is_new | (hour > 12), round_s=900)
-    if not knows:
+    if place == "none":
+        lost = staged.estimates(track(0), np.random.default_rng(6), 29.9 * HOUR_S, 3000)
+        staged.write_estimates(run, "lost", lost.take(is_east))
+    if place == "old":
         staged.write_estimates(run, "old", staged.estimates(track(0), np.random.default_rng(6), 29.9 * HOUR_S))
     links = Survey([run]).links
     with RecordWriter(run, "alarms") as writer:

@@ -1,3 +1,5 @@
+from dataclasses import replace
+
 import numpy as np
 import pytest
 import shapely
@@ -9,7 +11,7 @@ from icestake.field.zones.stretched import stretched_ground
 from icestake.stake.ports import DAY_S, DataSheet
 from icestake.world import builtin
 from icestake.world.tables import Stakes
-from tests.field.support import write
+from tests.field.support import HOUR_S, write
 
 DAYS = 15
 
@@ -75,3 +77,14 @@ def test_a_field_that_has_stopped_opening_is_barred_until_it_closes(tmp_path, cl
 
     clear, inside = Survey([write(tmp_path, track, 24 * 55, 6)]).at().ground([]).clear, shapely.box(50, 50, 250, 250)
     assert clear.covers(inside) if closes else not clear.intersects(inside)
+
+
+def test_a_slow_margin_that_spreads_is_barred_beside_a_fast_stream(tmp_path):
+    """By 5 cm a day in each link, which is under 5% of the stream's speed."""
+    xy = staged.grid(8, 20, rng := np.random.default_rng(8), 0.1)
+    xy[:, 1] += 200 * (is_fast := xy[:, 1] > 340)
+    m_per_day = np.where(is_fast, 2.5, 0.05 * ((xy[:, 0] + 22.5) // 45))
+    run = write(tmp_path, track := lambda hour: xy + np.outer(m_per_day * hour / 24, (1, 0)), 24 * 8, 4)
+    last = staged.estimates(track(191), rng, 191 * HOUR_S)
+    staged.write_estimates(run, "moving", replace(last, vx=m_per_day / DAY_S))
+    assert shapely.contains_xy(Survey([run]).at().ground([]).clear, 170, (150, 800)).tolist() == [False, True]

@@ -1,12 +1,13 @@
 """One handheld, which is handed its frames."""
 
+import numpy as np
 import pytest
 import shapely
 
 from icestake.record.handhelds import shape_of
 from icestake.stake.hazard_map import tiles
 from icestake.stake.hazard_map.frames import ALERT, TILES
-from icestake.stake.hazard_map.grid import Grid
+from icestake.stake.hazard_map.grid import NAMES, TILE_CELLS, Grid, tile_of
 from icestake.stake.hazard_map.sheet import Sheet
 from icestake.stake.hazard_map.vicinity import pack_place
 from icestake.stake.model import model_of
@@ -54,3 +55,37 @@ def test_ground_that_an_alert_took_back_does_not_return_as_the_handheld_nears_it
     sound = clear_and_barred(handheld)[0]
     handheld.move_to(60.0, 0.0)
     assert sound.covers(clear_and_barred(handheld)[0])
+
+
+def two_districts():
+    """Of one tile each, with an empty one between. Returns the handheld, and a place in each and between them."""
+    handheld, sheet, (column, row) = handheld_and_map()[0], Sheet(here := GRID.place(0.0, 0.0)), tile_of(here)
+    names = [(column + step) % NAMES * NAMES + row % NAMES for step in (0, 2)]
+    sheet.tiles[names, : tiles.CLEAR_LEAVES], sheet.marks[tiles.OWED, names] = 0xFFFF, 1
+    handheld.join_again()
+    shows(handheld, 61, (TILES, sheet.compose(tiles.FAR, 600, 600, 17, 238)[0]))
+    places = GRID.origin + GRID.cell_m * TILE_CELLS * (complex(column, row) + 0.5 + 0.5j + np.arange(3))
+    assert is_clear(handheld, places) == [True, False, True]
+    return handheld, places
+
+
+def is_clear(handheld, places):
+    return shapely.contains_xy(clear_and_barred(handheld)[0], places.real, places.imag).tolist()
+
+
+def test_a_handheld_that_has_gone_to_another_district_shows_none_that_it_may_no_longer_hear():
+    handheld, places = two_districts()
+    for number in range(62, 70):
+        place = places[2] * (number - 61) / 8
+        handheld.move_to(place.real, place.imag)
+        shows(handheld, number)
+    assert is_clear(handheld, places) == [False, False, True]
+
+
+@pytest.mark.parametrize("plane", [tiles.LOST, tiles.DOUBT])
+@pytest.mark.parametrize("is_between", [False, True])
+def test_a_silent_stake_between_two_districts_closes_the_one_behind_it(plane, is_between):
+    (handheld, places), sheet = two_districts(), Sheet(GRID.place(0.0, 0.0))
+    sheet.bar(plane, GRID.place(places[int(is_between)].real + 90, places[0].imag), 1.0, is_new=True)
+    shows(handheld, 62, (TILES, sheet.compose(tiles.FAR, 600, 600, 17, 238)[0]))
+    assert is_clear(handheld, places) == [True, False, not is_between]

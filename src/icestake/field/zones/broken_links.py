@@ -110,6 +110,17 @@ def parted_links(links: Histories, t_s: float, trail: Trail, cut_s: np.ndarray, 
     return Suspects(link, sound_s, np.where(is_cut[link], cut_s[link], due_s)).take(np.isfinite(seen_s))
 
 
+def deserted_links(links: Histories, t_s: float, is_adrift: np.ndarray) -> Suspects:
+    """Those one of whose ends `is_adrift`, with no place, and has since found new neighbours. It may have leapt."""
+    newest_s, met_s = links.newest_s(t_s), np.full(len(is_adrift), -np.inf)
+    read = np.flatnonzero(np.isfinite(newest_s) & (is_adrift[links.a] | is_adrift[links.b]))
+    for ends in links.a, links.b:
+        np.maximum.at(met_s, ends[read], links.t_s[links.offsets[read]])
+    since_s = met_s[np.where(is_adrift[links.a], links.a, links.b)[read]]
+    is_left = (is_adrift[links.a] != is_adrift[links.b])[read] & (since_s > newest_s[read] + _AS_OLD_S)
+    return Suspects(read, newest_s[read], since_s).take(is_left)
+
+
 def less_necks(clear: shapely.Geometry, torn: shapely.Geometry, range_m: float) -> shapely.Geometry:
     """Less narrow ground beside a tear. A gap may run on through it, and its one link may be the last to tell."""
     neck_m = _NECK * range_m

@@ -19,7 +19,7 @@ _LOW, _SHRUNK = 0.15, 0.5  # all but this share of a stake's links shrink by les
 _RADIUS = 0.6  # in radio ranges
 
 
-def stretched_ground(rates: Rates, xy: np.ndarray, m_per_day: float, range_m: float) -> shapely.Geometry:
+def stretched_ground(rates: Rates, xy: np.ndarray, m_per_day: np.ndarray | float, range_m: float) -> shapely.Geometry:
     return shapely.union_all(around(xy[stretched_stakes(rates, xy, m_per_day)], range_m))
 
 
@@ -27,22 +27,25 @@ def around(xy: np.ndarray, range_m: float) -> np.ndarray:
     return shapely.buffer(shapely.points(xy), _RADIUS * range_m, quad_segs=2)
 
 
-def stretched_stakes(rates: Rates, xy: np.ndarray, m_per_day: float) -> np.ndarray:
+def stretched_stakes(rates: Rates, xy: np.ndarray, m_per_day: np.ndarray | float) -> np.ndarray:
     """A mask of those that, like most of their neighbours, part by what would be a crevasse in each link.
 
-    `m_per_day` is the ice's usual speed. Growth that no single link shows yet counts if all those nearby agree on it.
+    `m_per_day` is the speed at each stake. Growth that no single link shows yet counts if all those nearby agree on it.
     """
     length_m, slopes = np.hypot(*(xy[rates.a] - xy[rates.b]).T), rates.net
     known = (length_m > 1) & np.isfinite(slopes.m_per_day) & (slopes.days >= SUDDEN_DAYS)
     own, peer = np.append(rates.a[known], rates.b[known]), np.append(rates.b[known], rates.a[known])
     growth, sigma, sizes = slopes.m_per_day[known], slopes.sigma[known], np.bincount(own, minlength=len(xy))
-    usual, least = _quantile(growth, own, sizes, 0.5), max(LEAST_M_PER_S * DAY_S, ROUGH_SHARE * m_per_day)
+    usual, least = (
+        _quantile(growth, own, sizes, 0.5),
+        np.maximum(np.full(len(xy), LEAST_M_PER_S * DAY_S), ROUGH_SHARE * m_per_day),
+    )
     parts = (sizes >= _FEWEST_LINKS) & (usual > np.maximum(least, _SIGMAS * _quantile(sigma, own, sizes, 0.5)))
     parts &= _quantile(growth, own, sizes, _LOW) > -_SHRUNK * usual
 
     link = np.tile(np.arange(len(growth)), 2)
     ends = coo_array((np.ones(len(own), bool), (own, link)), (len(xy), len(growth))).tocsr()
-    hop = ends @ ends.T
+    hop, least = ends @ ends.T, least[own].reshape(2, -1).max(axis=0)
     votes = np.column_stack([np.ones(len(growth)), growth > least, np.sign(growth), growth < -_SHRUNK * least - sigma])
     count, fast, lead, shrunk = ((hop @ hop @ ends) @ votes).T  # of the links with an end within two hops
     parts |= (2 * fast > count) & (lead > _POOLED_SIGMAS * np.sqrt(count)) & (shrunk < _LOW * count)

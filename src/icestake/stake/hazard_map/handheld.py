@@ -13,6 +13,7 @@ from icestake.stake.hazard_map.calendar import DRAW, MENDS, RELEASE, Calendar
 from icestake.stake.hazard_map.frames import ALERT, ASK, PULSE, RECANT, RECRUIT, RUMOUR, TILES, WORD, Editions
 from icestake.stake.hazard_map.grid import NAMES, TILE_CELLS, Chart, Grid, tile_of
 from icestake.stake.hazard_map.horizon import Horizon
+from icestake.stake.hazard_map.islands import cut_off
 from icestake.stake.hazard_map.kept_bars import OPENING, KeptBars
 from icestake.stake.hazard_map.sheet import Sheet
 from icestake.stake.hazard_map.silence import ALARMING
@@ -33,6 +34,7 @@ WARY_ROUNDS = {ONE: 3, SEVERAL: 6}  # after news of restarts it shows nothing, s
 BRIDGE_CELLS = 8  # two ranges: over twice the longest hole that was measured in the bar of a slipping crack
 BACK_CELLS = 8  # two ranges: a new bar this near may be the first piece of an old one that still stands
 EDGE_CELLS = 2  # the outermost link has the fewest others beside it, so it is found last
+CARRIED_EDITIONS = 2  # after the one in which a lease begins, relays may carry older tiles into so many
 STAYED_CELLS = 1.0  # a handheld that has moved less has the same stakes in range
 _PULSE = lease.pulse(lease.HANDHELD_TAG, lease.ASKED_ROUNDS + lease.URGENT)
 # How another handheld's frames begin.
@@ -60,15 +62,20 @@ class Handheld:
         self._wary_s = -math.inf  # until then
         self._listener, self._deframer = lease.Listener(model), wire.Deframer(0, self._survey, longest_trip_s(radio))
         self._moved_s = -math.inf  # its last wake at its last place
+        self._moved_in, self._joined_s = -1, now_s  # the edition in which it last moved; when it last asked anew
+        self._old_faults: dict[int, np.ndarray] = {}  # by edition that was drawn anew: the tiles when it began
         self._kept, self._horizon = KeptBars(), Horizon(model)
         self._quad_s = 2 * self._grid.cell_m / model.bound_m_per_s  # for the fastest ice to cross a quad
 
     def wake(self, now_s: float, heard: Sequence[Frame]) -> list[bytes]:
         """Returns the frames to send."""
         newest, awake_s = self._calendar.edition(now_s), now_s - SILENT_ROUNDS * self._round_s
+        if self._moved_s == self._now_s:
+            self._moved_in = newest
         if self._now_s < awake_s:  # it was paused
             heard = [frame for frame in heard if frame.t_s >= awake_s]
             self.join_again()
+            self._joined_s = now_s
         was_cut_off = self._is_cut_off
         self._heard_s.extend(now_s for _, frame in heard if not frame.startswith(_REQUESTS))
         self._now_s = now_s
@@ -143,6 +150,10 @@ class Handheld:
             after = sheet.tiles if (sheet := self._sheets.get(edition + 1)) else None
             is_whole = not (edition + 1 in self._sound_cells or self._is_cut_off)
             self._kept.turn_page(self._sheets[edition].tiles, calendar.time_s(edition), after, is_whole)
+        settled = max(calendar.edition(self._joined_s), self._moved_in) + CARRIED_EDITIONS
+        if newest > settled and newest not in self._sheets and (last := self._sheets.get(newest - 1)):
+            self._old_faults[newest] = last.tiles.copy()
+        self._old_faults = {each: held for each, held in self._old_faults.items() if each in live}
         self._sheets = {each: self._sheets.get(each) or self._new_sheet() for each in live}
         self._stakes = {tag: edition for tag, edition in self._stakes.items() if edition >= newest - 1}
         self._restarted = {tag: t_s for tag, t_s in self._restarted.items() if t_s >= calendar.time_s(newest - 1)}
@@ -189,7 +200,7 @@ class Handheld:
 
     def join_again(self) -> None:
         """It may have missed an alert, which comes with the answers."""
-        self._joined = self._wakes
+        self._joined, self._joined_s = self._wakes, self._now_s
         for sheet in self._sheets.values():
             sheet.forget_clear()
 
@@ -225,7 +236,7 @@ class Handheld:
     def state(self) -> object:
         """Equal for as long as the chart is."""
         held = {edition: sheet.tiles.tobytes() for edition, sheet in self._sheets.items()}
-        sound = dict(self._sound_cells), self._horizon.cells
+        sound = dict(self._sound_cells), self._horizon.cells, self._moved_in
         return self._shows_nothing, held, sound, self._drifted_quads, self._is_gathered
 
     @property
@@ -249,6 +260,7 @@ class Handheld:
         drawn = np.zeros(until_s.shape, bool)
         middles = np.arange(NAMES * TILE_CELLS) + 0.5
         apart = np.hypot(middles - here.real, middles[:, None] - here.imag)
+        heard = drawn.copy()
         for edition, sheet in sorted(self._sheets.items()):
             clear, doubt, *barred = _rasters(sheet.tiles, column, row)
             until_s[clear] = 0.0 if self._shows_nothing else self._calendar.expiry_s(edition)
@@ -258,6 +270,11 @@ class Handheld:
                 hazards[0] &= ~clear | maximum_filter(barred[0] | barred[1], 1 + 2 * BACK_CELLS)
             hazards |= barred
             drawn |= clear
+            faults = np.array([doubt, barred[0]])
+            heard = (heard | clear) & ~faults.any(axis=0)
+            if edition in self._old_faults:  # its tiles have found a way past those
+                faults &= ~np.array(_rasters(self._old_faults[edition], column, row)[1:3])
+            until_s[cut_off(heard, apart, faults[0] | faults[1] | (edition <= self._moved_in))] = 0.0
         hazards[1] |= _bridged(hazards[1] & ~hazards[0], drawn)  # guesses and kept bars are wide already
         if (kept := self._kept.quads([sheet.tiles for sheet in self._sheets.values()])).any():
             held = tiles.blank()[0]

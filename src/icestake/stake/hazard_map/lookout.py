@@ -10,7 +10,7 @@ from icestake.stake.hazard_map.frames import (
     PULSE,
     RUMOUR,
 )
-from icestake.stake.hazard_map.grid import Grid
+from icestake.stake.hazard_map.grid import RANGE_CELLS, Grid
 from icestake.stake.hazard_map.rest import Rest
 from icestake.stake.hazard_map.sender import Sender
 from icestake.stake.hazard_map.standpoint import Standpoint
@@ -18,6 +18,8 @@ from icestake.stake.hazard_map.vicinity import NO_PLACE, PAD_M, TAG, Vicinity
 from icestake.stake.model import Model
 from icestake.stake.ports import Pattern
 
+NEAREST_CELLS = 0.6 * RANGE_CELLS  # any clear ground has a stake so near
+RANGING_ROUNDS = 3.5  # by then a new stake has ranged its nearest neighbours, if it can
 _FOR_A_LEASE = (lease.URGENT_PULSE,)  # frames that are passed on between wakes ...
 _FOR_A_LAPSE = *_FOR_A_LEASE, frames.ALERTS  # ... under a lease ...
 _FOR_ANY_NEWS = *_FOR_A_LAPSE, frames.RECANTS  # ... and where news is due soon
@@ -37,6 +39,7 @@ class Lookout:
         self._own, self._vicinity, self._atlas = own, around, atlas
         self._sender, self._map_budget = sender, sender.budget
         self._grid, self._calendar, self._rest = Grid(model), Calendar(model), rest
+        self._round_s = model.round_s
         self.lease, self.alerts = held, Alerts(model.round_s)
         # On batteries, no neighbour would be listening for a new lease that was relayed at once.
         self._idle_relay_on = () if model.sheet.power else _FOR_A_LEASE
@@ -94,14 +97,33 @@ class Lookout:
 
     def _bar_word(self, now_s: float, known: vicinity.Known, is_late: bool = False) -> None:
         known.is_standing = False
-        place = known.vouched_at if now_s < self._calendar.expiry_s(known.vouched) else None
-        if place is None or not (sheet := self._atlas.sheet(self._own.edition)):
+        if known.vouched_at is not None and now_s < self._calendar.expiry_s(known.vouched):
+            self._bar(now_s, known.vouched_at, PAD_M / self._grid.cell_m, is_late)
+
+    def _bar(self, now_s: float, place: complex, radius: float, is_late: bool) -> None:
+        if not (sheet := self._atlas.sheet(self._own.edition)):
             return
         if not self.lease.is_held(now_s):
-            sheet.bar(tiles.DOUBT, place, PAD_M / self._grid.cell_m, is_new=True)
+            sheet.bar(tiles.DOUBT, place, radius, is_new=True)
             return
-        for doubt in filter(sheet.take_doubt, doubts_about(place, PAD_M / self._grid.cell_m)):
+        for doubt in filter(sheet.take_doubt, doubts_about(place, radius)):
             self.lease.pass_on(doubt, is_late)
+
+    def bar_newcomer(self, now_s: float, tag: int, is_stranger: bool) -> None:
+        """At each recant. A stake that is new has no word to take back, but its ground was drawn without it."""
+        known, own = self._vicinity.known[tag], self._own.place
+        if is_stranger and known.doubt == NO_PLACE and self._vicinity.has_voucher(self._own.edition):
+            known.came_s = now_s
+        if known.came_s is None or own is None:
+            return
+        cells = self._vicinity.ranges_m.get(tag, 0.0) / self._grid.cell_m
+        if known.doubt != NO_PLACE and known.place is not None and known.radius <= NEAREST_CELLS:
+            self._bar(now_s, known.place, known.radius, is_late=True)
+        elif not cells and now_s < known.came_s + RANGING_ROUNDS * self._round_s:
+            return
+        elif cells <= NEAREST_CELLS:
+            self._bar(now_s, own, cells or NEAREST_CELLS, is_late=True)
+        known.came_s = None
 
     def hear_pulse(self, now_s: float, arrived_s: float, frame: bytes) -> None:
         """Where the lease ends, its doubts go on in tiles."""

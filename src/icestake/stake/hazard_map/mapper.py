@@ -1,7 +1,7 @@
 """A stake's part in the map: edition by edition, it gives its word and draws the ground around it."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.hazard_map import drawing, frames, kept_bars, lease, tiles, vicinity
@@ -67,11 +67,12 @@ class Mapper:
         survey: int,
         is_on: bool = True,
         new_disk_until_s: float = _NEVER,
+        unheard: Callable[[], dict[int, float]] = dict,
     ) -> None:
         self._new_disk_until_s = new_disk_until_s
         self._standing, self._survey, self._is_on = alarms.standing, survey, is_on
         self._grid, self._calendar, self._round_s = Grid(model), Calendar(model), model.round_s
-        self._vicinity = Vicinity(neighbours.address, neighbours, self._grid, model)
+        self._vicinity = Vicinity(neighbours.address, neighbours, self._grid, model, unheard)
         self._cracks = CrackWatch(neighbours, self._vicinity, alarms, disk, model)
         self._witness = Witness(self._vicinity, disk)
         self._inherited, self._has_heard_of_gap = kept_bars.InheritedBar(disk), False
@@ -358,6 +359,7 @@ class Mapper:
 
     def _hear_words(self, now_s: float, kind: int, edition: int, body: bytes) -> None:
         had_vouched = self._vicinity.has_vouched(tag := vicinity.tag_in(body), edition)
+        is_stranger = tag not in self._vicinity.known
         known = self._vicinity.hear(edition, body)
         if not had_vouched and self._vicinity.has_vouched(tag, edition) and self.lease.is_held(now_s):
             self._join_second_call(now_s)
@@ -380,6 +382,7 @@ class Mapper:
             self._owe_gaps(now_s)
         if kind == RECANT and known:
             self._lookout.hear_recant(now_s, known)
+            self._lookout.bar_newcomer(now_s, tag, is_stranger)
 
     def _introduce_or_draw(self, now_s: float) -> None:
         edition, place, step, around = self._own.edition, self._own.place, self._step, self._vicinity

@@ -1,6 +1,7 @@
 """The stakes around one stake, by their own word or by a neighbour's, and where those that do not vouch may stand."""
 
 import struct
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
@@ -102,15 +103,30 @@ class Known:
     vouched_at: complex | None = None  # ... and where it stood then
     is_rumoured: bool = False  # to have lost that place
     is_standing: bool = False  # that word has not been taken back
+    came_s: float | None = None  # when it turned up on mapped ground with no place, until that ground is barred
 
 
 class Vicinity:
-    def __init__(self, own_address: int, neighbours: Neighbours, grid: Grid, model: Model) -> None:
+    def __init__(
+        self,
+        own_address: int,
+        neighbours: Neighbours,
+        grid: Grid,
+        model: Model,
+        unheard: Callable[[], dict[int, float]] = dict,
+    ) -> None:
+        """`unheard` gives the ranges to the stakes that only an earlier life has heard."""
+        self._unheard = unheard
         self.tag, self._neighbours, self._cell_m, self._model = own_address & TAG, neighbours, grid.cell_m, model
         self.known: dict[int, Known] = {}  # this and the next are by tag
         self._reported: dict[int, tuple[complex, float]] = {}  # discs, by others' word in this edition
         self.open_links: dict[tuple[int, int], int] = {}  # of neighbours, by their tags: the edition of the last word
         self.overflowed = False
+
+    @property
+    def ranges_m(self) -> dict[int, float]:
+        """To each peer, by tag; or 0."""
+        return {address & TAG: peer.flat_m for address, peer in self._neighbours.peers.items()}
 
     def begin_edition(self, edition: int, moved: complex, passed_s: float) -> None:
         """Stakes that have been silent for a whole edition are taken to have `moved` as this one did."""
@@ -186,7 +202,7 @@ class Vicinity:
 
     def around(self, edition: int, own: complex, own_radius: float, day: int) -> np.ndarray:
         """The rows that `drawing` takes. `own_radius` is 0 if this stake vouches."""
-        ranges_m = {address & TAG: peer.flat_m for address, peer in self._neighbours.peers.items()}
+        ranges_m = self._unheard() | self.ranges_m
         rows: list[tuple[float, complex, float, float, int]] = []
         for tag in self.known.keys() | ranges_m.keys() | self._reported.keys():
             known, rank = self.known.get(tag), 0

@@ -215,6 +215,10 @@ class FailureDetector:
         missed = {watch.address for watch in self._watches.values() if watch.is_awaited or watch.case}
         return missed.union(self._lost.values(), self._cut.values())
 
+    def unheard(self) -> dict[int, float]:
+        """By tag, the last range to each neighbour of an earlier life of which this one has had no word."""
+        return {tag: each.flat_m for tag, each in self._watches.items() if each.is_awaited and not each.excuses}
+
     def _drop_records(self) -> None:
         """Each is sent once, and only while it is fresh."""
         fresh_s = self._now_s - FRESH * self._beat_s
