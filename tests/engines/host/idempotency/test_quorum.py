@@ -572,3 +572,13 @@ def test_a_key_is_not_granted_again_after_all_who_recorded_it_lost_their_disks(m
     world.down = set()
     expect_failure(request, "the others hear just what they would if those three had granted nothing")
     assert world.claim("k", (4, "second")) != [True]
+
+
+def test_a_reading_that_was_refused_for_a_rivals_votes_stays_refused_after_a_lost_disk(make):
+    world = make(3)
+    for home in (0, 1):
+        world.keys[home]._votes.put([(quorum._digest("k"), quorum._digest("x"), False)])
+    assert world.claim("k", (2, "y")) == [False]
+    world.start(1, is_empty=True)
+    assert world.claim("k", (1, "y")) == [False]
+    assert world.claim("k", (0, "x")) == [True]

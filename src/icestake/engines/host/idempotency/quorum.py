@@ -52,7 +52,8 @@ class Vote(NamedTuple):
 class _Request(NamedTuple):
     host: int  # that asks, which may be this one
     key: bytes
-    wanted: Vote
+    claimed: bytes
+    wanted: Vote  # for the claimed reading, or for its rival once that has won
 
 
 @dataclass
@@ -63,7 +64,7 @@ class _Claim:
     votes: dict[int, Vote] = field(default_factory=dict)
     chains: dict[int, dict[int, int]] = field(default_factory=dict)  # of the homes, as each voter knew them
     doubts: set[tuple[int, ...]] = field(default_factory=set)  # for which a home has been asked again
-    is_announced: bool = False  # the homes have been sent word that it has won
+    is_announced: bool = False  # the homes have been sent word of the winner
     waiters: set[Waiter] = field(default_factory=set)
 
 
@@ -116,7 +117,7 @@ class Keys:
             claim.majority_s = None
         claim.asked_s = self._clock()
         with self.sharing_syncs():
-            self._canvass(claim, *name, self._has_won(claim, name[1]))
+            self._canvass(claim, *name, self._winner(claim))
         if (verdict := self._verdict(claim, name[1])) is None and waiter:
             claim.waiters.add(waiter)
         if verdict and self._index not in claim.homes:
@@ -203,18 +204,14 @@ class Keys:
         return Recall(network, self, {host for hosts in machines for host in hosts}, self._clock)
 
     def _verdict(self, claim: _Claim, reading: bytes) -> bool | None:
-        rivals = [vote for vote in claim.votes.values() if vote.reading != reading]
-        if any(vote.has_won for vote in rivals):
-            return False
-        if 2 * list(claim.votes.values()).count(Vote(reading, True)) > len(claim.homes):
-            return True
-        is_outvoted = _leader(claim) not in (None, reading) and self._has_waited(claim)
-        return False if is_outvoted and not self._has_won(claim, reading) else None
+        """A refusal too waits until a majority has synced the winner, since only winners outlive a lost disk."""
+        winners = Counter(vote.reading for vote in claim.votes.values() if vote.has_won)
+        return winners.keys() == {reading} if len(winners) > 1 or 2 * winners.total() > len(claim.homes) else None
 
-    def _has_won(self, claim: _Claim, reading: bytes) -> bool:
+    def _winner(self, claim: _Claim) -> bytes | None:
         if winners := {vote.reading for vote in claim.votes.values() if vote.has_won}:
-            return winners == {reading}
-        return _leader(claim) == reading and self._has_waited(claim)
+            return winners.pop() if len(winners) == 1 else None
+        return leader if (leader := _leader(claim)) and self._has_waited(claim) else None
 
     def _has_waited(self, claim: _Claim) -> bool:
         """Call it once the votes so far would settle the claim. Whether the other homes have had their time.
@@ -227,20 +224,21 @@ class Keys:
             return True
         return claim.asked_s - claim.majority_s >= GRACE_S and self._is_in_touch(claim.majority_s)
 
-    def _canvass(self, claim: _Claim, key: bytes, reading: bytes, has_won: bool) -> None:
-        claim.is_announced |= has_won
+    def _canvass(self, claim: _Claim, key: bytes, reading: bytes, winner: bytes | None) -> None:
+        wanted = Vote(winner or reading, bool(winner))
+        claim.is_announced |= wanted.has_won
         for home in claim.homes:
             if home in claim.votes and claim.votes[home].has_won:
                 continue
             if self._network and home != self._index:
-                self._network.send(home, Kind.CLAIM, _MESSAGE.pack(key, reading, reading, has_won))
+                self._network.send(home, Kind.CLAIM, _MESSAGE.pack(key, reading, *wanted))
             else:
-                self._requests.append(_Request(home, key, Vote(reading, has_won)))
+                self._requests.append(_Request(home, key, reading, wanted))
 
     def _claimed(self, host: int, body: bytes) -> None:
-        key, reading, _, has_won = _MESSAGE.unpack(body)
+        key, claimed, reading, has_won = _MESSAGE.unpack(body)
         with self.sharing_syncs():
-            self._requests.append(_Request(host, key, Vote(reading, has_won)))
+            self._requests.append(_Request(host, key, claimed, Vote(reading, has_won)))
 
     def _chain_of(self, host: int) -> int:
         return self._votes.chain if host == self._index else self._votes.chain_of(host)
@@ -252,9 +250,9 @@ class Keys:
             _count(
                 claim, host, Vote(reading, has_won), (chain for (chain,) in _CHAIN.iter_unpack(body[_MESSAGE.size :]))
             )
-            if not claim.is_announced and self._has_won(claim, claimed):
+            if not claim.is_announced and (winner := self._winner(claim)):
                 with self.sharing_syncs():
-                    self._canvass(claim, key, claimed, True)
+                    self._canvass(claim, key, claimed, winner)
             if self._verdict(claim, claimed) is not None:
                 waiters, claim.waiters = claim.waiters, set()
                 for wake, argument in waiters:
@@ -266,9 +264,9 @@ class Keys:
         told = [(each, vote) for each in dict.fromkeys(requests) if (vote := self._vote(each.key, each.wanted))]
         if not self._votes.put((key, *vote) for key, vote in self._cast.items()):
             told = [(each, vote) for each, vote in told if each.key not in self._cast]
-        for (host, key, wanted), vote in told:
+        for (host, key, claimed, _), vote in told:
             chains = b"".join(_CHAIN.pack(self._chain_of(home)) for home in homes(self._machines, key))
-            body = _MESSAGE.pack(key, wanted.reading, *vote) + chains
+            body = _MESSAGE.pack(key, claimed, *vote) + chains
             if self._network and host != self._index:
                 self._network.send(host, Kind.VOTE, body)
             else:
