@@ -7,8 +7,11 @@ from contextlib import ExitStack
 import pytest
 
 from icestake.engines.host import client
-from icestake.errors import LaterError
+from icestake.errors import LaterError, noted_in
+from icestake.field.links.held_back import held_readings
 from icestake.record.gathering import gather
+from icestake.record.machines import reports_in
+from icestake.record.run import open_run
 from icestake.storage.holdings import read_holdings
 from tests.engines.host.cut_off import CUT, MODULE, RACK
 from tests.engines.host.support import LOOPBACK, Fleet, acks, answer, eventually, fleet, frozen, line
@@ -115,3 +118,23 @@ def test_machines_that_are_lost_in_turn_and_then_all_their_runs_leave_no_doubt_u
             answer(run, f"s{2 * index}")
         found = gather(hosts.runs)
     assert {"on 0", "on 1", "on 2"} <= listed(found) and not found.doubts
+
+
+def test_the_field_tools_refuse_an_empty_host_until_a_keeper_has_given_its_readings_back(tmp_path):
+    def refusal():
+        with noted_in(said := []):
+            held_readings(open_run(hosts.runs), hosts.runs)
+        return "".join(said)
+
+    with fleet(tmp_path, write(tmp_path / "s", line(4), duration_s=FOREVER_S), 2, SPEEDUP) as hosts:
+        answer(hosts.runs[0], "s0")
+        client.submit(hosts.runs[0], "s0", "s1", 40.0, "tape", 120)
+        for host in hosts.hosts.values():
+            host.kill()
+        shutil.rmtree(hosts.runs[0])
+        shutil.rmtree(hosts.data[0])
+        hosts.start(0)
+        eventually(lambda: reports_in(hosts.runs[0]))
+        assert "has not got its earlier readings back" in refusal()
+        hosts.start(1)
+        eventually(lambda: not refusal() and "tape" in keys(hosts.runs[0]))

@@ -43,6 +43,7 @@ class Health:
         self.pids: Sequence[int] = ()  # of the supervisor and the emulators
         self.zygote = 0
         self.is_short_of_keepers = False
+        self.lacks_readings = False  # it began on a disk that may be empty or old, and has not got them back
         self.address = share.hosts[share.index] if share.hosts else None
         self.generation = 0  # of the roster's change that gave this machine its place
         self.life = 0  # as its log is named, if it has one
@@ -82,6 +83,7 @@ class Health:
                 "rack": self.address.rack,
                 "generation": self.generation,
                 "short_of_copies": self.is_short_of_keepers,
+                "lacks_readings": self.lacks_readings,
             }
         self._background.begin(partial(self._write, report, [pid for usage in usages for pid in usage.pids]))
 

@@ -128,6 +128,7 @@ class Supervisor:
             stack.enter_context(closing(self.acks))
             self.desk = ControlServer(self._share, self.loop, network, self.acks, self._disks, self._send)
             stack.enter_context(closing(self.desk))
+            self.health.lacks_readings = not self.desk.had_own_disk
             self._boot(self.acks.last_published_s)
             try:
                 self._run_steps()
@@ -241,6 +242,8 @@ class Supervisor:
                 silent_hosts = self.exchange.silent_hosts()
                 for emulator, heard in zip(self._emulators, self.exchange.collect(), strict=True):
                     emulator.order("step", *due, heard, silent_hosts)
+                if self.health.lacks_readings and self.acks.is_refilled:
+                    report_s = min(report_s, now_s + _LOOK_EVERY_S)
                 if (now_s := time.monotonic()) >= report_s:
                     report_s = now_s + _REPORT_EVERY_S
                     self._write_health()
@@ -297,6 +300,7 @@ class Supervisor:
 
     def _write_health(self) -> None:
         self.health.counts["acks_held_back"] = self.acks.held_back
+        self.health.lacks_readings &= not (self.acks.is_refilled or self._first_step >= self._share.steps)
         self.health.is_short_of_keepers = self.acks.is_short_of_keepers and not self._pace.is_over
         if self._network and not self._network.is_fenced:
             self.health.address = self._network.hosts[self._share.index]

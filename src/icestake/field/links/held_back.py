@@ -1,5 +1,6 @@
 """A host with no second machine acknowledges nothing, though its stakes go on ranging. Their disks then stand in."""
 
+import math
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -7,7 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from icestake.errors import UserError
-from icestake.record.machines import read_machines
+from icestake.record.machines import current_folders, read_machines, reports_in
 from icestake.record.promises.reading_rules import ACK_ROUNDS
 from icestake.record.reader import Record
 from icestake.record.run import Run
@@ -19,6 +20,7 @@ _OVERDUE_S, _LEAST_ROUNDS = 1800.0, 2  # long rounds may not hide days of readin
 
 def held_readings(run: Run, folders: Sequence[Path]) -> pa.Table | None:
     """None if no host holds acknowledgements back. Refused if they are overdue, and the disks are out of reach."""
+    _refuse_unrefilled(folders)
     stakes, end_s = run.scenario.stakes, run.scenario.duration_s
     holding = [each for each in folders if read_machines([each], stakes, end_s).totals.get("acks_held_back")]
     if not holding:
@@ -38,6 +40,16 @@ def held_readings(run: Run, folders: Sequence[Path]) -> pa.Table | None:
                 "that the readings reach the record"
             )
     return held
+
+
+def _refuse_unrefilled(folders: Sequence[Path]) -> None:
+    for folder in current_folders(folders, math.inf):
+        newest = max(reports_in(folder), key=lambda report: report.get("first_s") or 0.0, default=None)
+        if newest and newest.get("lacks_readings"):
+            raise UserError(
+                f"the host of {folder} began on an empty or old disk, and has not got its earlier readings back, which "
+                "may show a crevasse. Start or retire the hosts that are down, or leave that folder out"
+            )
 
 
 def _has_disks_in_use(copies: Copies) -> bool:

@@ -123,6 +123,13 @@ class Acknowledgements:
         return is_here and self._stakes.has_queued_all
 
     @property
+    def is_refilled(self) -> bool:
+        """Whether one of its usual keepers has given back all that it has."""
+        if not (self._mirror and self._catch_up):
+            return True
+        return not (self.is_catching_up or self._mirror.usual_keepers() <= self._catch_up.awaited)
+
+    @property
     def is_short_of_keepers(self) -> bool:
         return bool(self._mirror and self._mirror.is_short_of_keepers)
 

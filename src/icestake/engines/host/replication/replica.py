@@ -230,6 +230,9 @@ class Mirror:
         """The hosts that are likely to hold this one's logs, as its buddies or in its stead."""
         return set(self._keepers_of(self._network.index).likely)
 
+    def usual_keepers(self) -> set[int]:
+        return set(self._keepers_of(self._network.index).usual)
+
     def notes_of_gaps(self) -> list[Ack]:
         """To `add` once the disks have been logged again. Gaps that the disks may never have had are left out."""
         own = (held for held in self._logs.values() if held.host == self._network.index and held.is_unbroken)
