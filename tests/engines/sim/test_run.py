@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import time
+from functools import partial
 
 import pyarrow.parquet as pq
 import pytest
@@ -159,10 +160,18 @@ def test_a_sim_whose_whole_group_is_told_to_stop_writes_its_disks(tmp_path, stop
     stakes = [stake | {"vx_m_per_day": 0} for stake in field(40)]
     scenario, run = write(tmp_path, stakes, DEFAULTS, duration_s=30 * 86400), tmp_path / "run"
     command = [sys.executable, "-m", "icestake", "run", scenario, "--out", run, "--engine", "sim", "--workers"]
-    with subprocess.Popen([*command, str(workers)], start_new_session=True) as sim:
-        while sim.poll() is None and not list(run.glob("acks/*.parquet")):
-            time.sleep(0.1)
-        os.killpg(sim.pid, stop)
+    heed = partial(signal.signal, stop, signal.SIG_DFL)  # under nohup, the sim would rightly ignore SIGHUP
+    with subprocess.Popen([*command, str(workers)], start_new_session=True, preexec_fn=heed) as sim:
+        try:
+            deadline_s = time.monotonic() + 300
+            while sim.poll() is None and not list(run.glob("acks/*.parquet")):
+                assert time.monotonic() < deadline_s
+                time.sleep(0.1)
+            os.killpg(sim.pid, stop)
+            sim.wait(300)
+        finally:
+            if sim.poll() is None:
+                os.killpg(sim.pid, signal.SIGKILL)
     assert sim.returncode == 128 + stop
     subprocess.run([*command[:3], "readings", run, "--out", tmp_path / "readings.csv"], check=True)
     with (tmp_path / "readings.csv").open() as file:
