@@ -107,3 +107,20 @@ def test_a_file_cannot_make_its_reader_call_a_function(tmp_path):
     kept.put("places", 1, (), Call())
     assert (tmp_path / "kept" / "places" / "1").exists()
     assert kept.get("places", 1, ()) is None and not (tmp_path / "called").exists()
+
+
+def test_another_users_file_is_never_loaded(tmp_path, monkeypatch):
+    kept = Kept(tmp_path / "kept", None, lambda: True)
+    kept.put("places", 1, (), "theirs")
+    assert kept.get("places", 1, ()) == "theirs"
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "another"))
+    assert kept.value("places", 1, (), lambda: "ours") == "ours" == kept.get("places", 1, ())
+
+
+def test_a_link_does_not_lead_the_pruning_to_the_users_files(tmp_path):
+    for folder in ("kept", "own"):
+        (tmp_path / folder).mkdir()
+    (tmp_path / "own" / "notes").touch()
+    (tmp_path / "kept" / "places").symlink_to(tmp_path / "own")
+    Kept(tmp_path / "kept", None, lambda: True).put("places", 1, (), "value", most=0)
+    assert os.listdir(tmp_path / "own") == ["notes"]

@@ -1,16 +1,17 @@
 """RUN/kept/: work that a later command can start from. It only saves time.
 
-Each file starts with a digest of all that its value was made from, this program included, and has a checksum. One that
-is missing, damaged or out of date is made again, and one that cannot be written is done without.
+Each file starts with a digest of all that its value was made from, this program included, and is signed with the user's
+own key. One that is missing, damaged, out of date or someone else's is made again, and one that cannot be written is
+done without.
 """
 
 import hashlib
+import hmac
 import io
 import os
 import pickle
 import shutil
 import struct
-import zlib
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -21,11 +22,12 @@ import scipy
 import shapely
 
 from icestake.kernel_cache import package_digest
+from icestake.own_key import signature
 from icestake.record.estimates import Estimates
 
 _Value = TypeVar("_Value")
 
-_HEAD = struct.Struct("<32sII")  # the digest, the checksum of the rest, and the number of pieces
+_HEAD = struct.Struct("<32s32sI")  # the digest, the signature, and the number of pieces
 _ALIGN_BYTES = 8
 _SPARE_BYTES = 2 << 30  # of the disk are left for the record
 MOST_FILES = 400  # of one kind; those that were used longest ago go first
@@ -55,11 +57,11 @@ class Kept:
         path = self._folder / kind / str(name)
         try:
             with path.open("rb") as file:
-                digest, checksum, count = _HEAD.unpack(file.read(_HEAD.size))
+                digest, signed, count = _HEAD.unpack(file.read(_HEAD.size))
                 if digest != self._digest(sources):
                     return None
                 body = np.fromfile(file, np.uint8)
-            if zlib.crc32(body.data, count) != checksum:
+            if not hmac.compare_digest(signed, signature(digest, count.to_bytes(4), body.data)):
                 return None
             sizes = body[: 8 * count].view("<i8")
             starts = 8 * count + np.cumsum([0, *(sizes + -sizes % _ALIGN_BYTES)])
@@ -77,9 +79,10 @@ class Kept:
         pieces = [memoryview(pickle.dumps(value, 5, buffer_callback=arrays.append)), *(each.raw() for each in arrays)]
         body = [np.array([len(piece) for piece in pieces], "<i8").data]
         body += [part for piece in pieces for part in (piece, memoryview(bytes(-len(piece) % _ALIGN_BYTES)))]
-        checksum, folder = len(pieces), self._folder / kind
-        for part in body:
-            checksum = zlib.crc32(part, checksum)
+        digest, folder = self._digest(sources), self._folder / kind
+        if folder.is_symlink() or self._folder.is_symlink():  # which may lead to anything of the user's
+            return
+        head = _HEAD.pack(digest, signature(digest, len(pieces).to_bytes(4), *body), len(pieces))
         unfinished = folder / f".{os.urandom(6).hex()}"
         with suppress(OSError):
             self._folder.mkdir(exist_ok=True)
@@ -91,7 +94,7 @@ class Kept:
                 return
             try:
                 with unfinished.open("xb") as file:
-                    file.writelines([_HEAD.pack(self._digest(sources), checksum, len(pieces)), *body])
+                    file.writelines([head, *body])
                 unfinished.replace(folder / str(name))
             finally:
                 unfinished.unlink(missing_ok=True)
@@ -105,7 +108,7 @@ NOTHING_KEPT = Kept(Path(), None, lambda: False)
 
 
 class _DataOnly(pickle.Unpickler):
-    """A run folder may come from anyone, so its files may build arrays, shapes and our own tuples, and call no more."""
+    """Even a signed file may build arrays, shapes and our own tuples, and call no more."""
 
     def find_class(self, module: str, name: str) -> Any:
         if (module, name) in _BUILDERS:

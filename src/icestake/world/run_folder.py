@@ -22,7 +22,9 @@ RUN_FILE = "run.json"
 SCENARIO_FOLDER = "scenario"
 INSPECTIONS_FOLDER, REGISTER_FOLDER = "inspections", "register"
 CHECKPOINT_FOLDER = "checkpoint"
+CHECKPOINT_MANIFEST = "manifest.json"
 KEPT_FOLDER = "kept"
+_MANIFEST = f"{CHECKPOINT_FOLDER}/{CHECKPOINT_MANIFEST}"
 _PARTS = (RUN_FILE, SCENARIO_FOLDER, "estimates", "traffic", "acks", "faults", "disks", "collected", "journal")
 _LATER = ("mirrored", "hosts", "parts", "alarms", "used", "uncollected", "handhelds", "control.json", "host.log")
 _OWN = (
@@ -58,7 +60,7 @@ def start_run(scenario: Scenario, out: Path, details: dict[str, Any], rejoin: bo
             f"{out} holds another run, with a different {differing[0]}. To go on with that run, give what it was "
             f"begun with, as in {out / RUN_FILE}; for a new run, choose another --out"
         )
-    if not rejoin and (taken := [part for part in _PARTS if (out / part).exists()]):
+    if not rejoin and (taken := [part for part in (*_PARTS, _MANIFEST) if (out / part).exists()]):
         raise UserError(f"{out} already holds a run ({taken[0]} is there); choose another --out")
     try:
         (out / SCENARIO_FOLDER).mkdir(parents=True, exist_ok=True)

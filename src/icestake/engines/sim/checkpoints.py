@@ -5,10 +5,12 @@ to it, and then writes the same rows again.
 """
 
 import hashlib
+import hmac
 import os
 import platform
-import shutil
+import re
 from collections.abc import Iterator
+from contextlib import suppress
 from importlib.metadata import version
 from pathlib import Path
 
@@ -16,14 +18,17 @@ from pydantic import BaseModel, ValidationError
 
 from icestake.errors import UserError
 from icestake.files import make_folder, sync_folder, write_whole
+from icestake.own_key import key_path, signature
 from icestake.record import handhelds, parts
 from icestake.record.tables import SCHEMAS
 from icestake.storage import collected
-from icestake.world.run_folder import CHECKPOINT_FOLDER
+from icestake.world.run_folder import CHECKPOINT_FOLDER, CHECKPOINT_MANIFEST
 
 LOG_FOLDER = "logs"
-_MANIFEST = "manifest.json"
 _WRITTEN = (parts.FOLDER, *SCHEMAS, handhelds.TABLE, collected.FOLDER, "disks", "office", LOG_FOLDER)  # by workers
+_IN_CHECKPOINT = re.compile(r"\d{9}-\d{3,}\.pickle\.zst|manifest\.json|\.manifest\.json\.[0-9a-f]{12}")
+_PART = r"(\d{12}-)?sim-\d{3}(-[0-9a-f]{10}(-\d{6})?)?"
+_OF_A_WORKER = re.compile(rf"{_PART}\.parquet|\.{_PART}\.tmp|sim-\d{{3}}(-[0-9a-f]{{10}}\.txt|\.log)")
 _LIBRARIES = "numpy", "numba", "scipy", "cloudpickle"  # whose objects or rounding are in a checkpoint
 
 
@@ -34,6 +39,10 @@ class Checkpoint(BaseModel):
     wall_s: float = 0.0
     states: list[str] = []  # the digest of each worker's file. There are none before the first step
     files: dict[str, int] = {}  # their sizes, by their paths in the run's folder
+    signed: str = ""  # by the user's own key, since a state is a pickle
+
+    def signature(self) -> str:
+        return signature(self.model_dump_json(exclude={"signed"}).encode()).hex()
 
 
 def state_path(out: Path, step: int, worker: int) -> Path:
@@ -50,7 +59,7 @@ def first_checkpoint(workers: int) -> Checkpoint:
 
 
 def has_checkpoint(out: Path) -> bool:
-    return (out / CHECKPOINT_FOLDER / _MANIFEST).exists()
+    return (out / CHECKPOINT_FOLDER / CHECKPOINT_MANIFEST).exists()
 
 
 def has_rows(out: Path) -> bool:
@@ -61,26 +70,38 @@ def commit(out: Path, checkpoint: Checkpoint) -> None:
     """Call it once the workers have saved their states, and before they go on."""
     folder, sizes = out / CHECKPOINT_FOLDER, {name: (out / name).stat().st_size for name in _written(out)}
     make_folder(folder)
-    write_whole(folder / _MANIFEST, checkpoint.model_copy(update={"files": sizes}).model_dump_json().encode())
+    checkpoint = checkpoint.model_copy(update={"files": sizes})
+    checkpoint.signed = checkpoint.signature()
+    write_whole(folder / CHECKPOINT_MANIFEST, checkpoint.model_dump_json().encode())
     tidy(out)
 
 
 def tidy(out: Path) -> None:
     """Removes the states that the manifest does not name: older ones, and those of a checkpoint that failed."""
     folder = out / CHECKPOINT_FOLDER
-    checkpoint = Checkpoint.model_validate_json((folder / _MANIFEST).read_bytes())
-    kept = {folder / _MANIFEST, *(state_path(out, checkpoint.step, each) for each in range(checkpoint.workers))}
-    for path in set(folder.iterdir()) - kept:
+    checkpoint = Checkpoint.model_validate_json((folder / CHECKPOINT_MANIFEST).read_bytes())
+    kept = {
+        folder / CHECKPOINT_MANIFEST,
+        *(state_path(out, checkpoint.step, each) for each in range(checkpoint.workers)),
+    }
+    for path in _own_files(folder) - kept:
         path.unlink()
 
 
 def discard(out: Path) -> None:
-    shutil.rmtree(out / CHECKPOINT_FOLDER, ignore_errors=True)
+    with suppress(OSError):  # the folder stays if the user has put files in it
+        for path in _own_files(out / CHECKPOINT_FOLDER):
+            path.unlink()
+        (out / CHECKPOINT_FOLDER).rmdir()
+
+
+def _own_files(folder: Path) -> set[Path]:
+    return {path for path in folder.iterdir() if _IN_CHECKPOINT.fullmatch(path.name)}
 
 
 def read_checkpoint(out: Path) -> Checkpoint:
     """Refuses one from which this program could not go on to the same rows."""
-    path, way_out = out / CHECKPOINT_FOLDER / _MANIFEST, "start a new run with another --out"
+    path, way_out = out / CHECKPOINT_FOLDER / CHECKPOINT_MANIFEST, "start a new run with another --out"
     try:
         checkpoint = Checkpoint.model_validate_json(path.read_bytes())
     except ValidationError as error:
@@ -91,6 +112,11 @@ def read_checkpoint(out: Path) -> Checkpoint:
                 f"the run in {out} was begun with other code: {name} {then}, where this is {now}. "
                 f"Resume it with that, or {way_out}"
             )
+    if not hmac.compare_digest(checkpoint.signed.encode(), checkpoint.signature().encode()):
+        raise UserError(
+            f"{path} is damaged, or was not written with your key, and loading it could run any code. If you began "
+            f"this run on another machine, copy {key_path()} from there; otherwise {way_out}"
+        )
     for worker, digest in enumerate(checkpoint.states):
         if not (path := state_path(out, checkpoint.step, worker)).exists() or digest_of(path) != digest:
             raise UserError(f"{path} is missing or damaged; put it back, or {way_out}")
@@ -116,8 +142,8 @@ def roll_back(out: Path, checkpoint: Checkpoint) -> None:
 def _written(out: Path) -> Iterator[str]:
     """Each file of a worker's has that worker's name in its own."""
     for folder in _WRITTEN:
-        for path in sorted((out / folder).rglob("*sim-[0-9][0-9][0-9]*")):
-            if path.is_file():
+        for path in sorted((out / folder).rglob("*sim-*")):
+            if _OF_A_WORKER.fullmatch(path.name) and path.is_file():
                 yield str(path.relative_to(out))
 
 
