@@ -136,3 +136,10 @@ def test_an_earlier_runs_column_of_notes_named_gateway_is_still_ignored(tmp_path
     assert read_stakes(path, as_run=True).gateway is None
     with pytest.raises(UserError, match="must be 1 or 0"):
         read_stakes(path)
+
+
+def test_a_stored_table_opens_though_a_column_that_its_release_ignored_is_no_number(tmp_path):
+    (path := tmp_path / "stakes.csv").write_text("id,x,y,gps,vz_m_per_day\nA,0,0,1,0.1\nB,50,0,0,NA\n")
+    assert read_stakes(path, as_run=True).vz_m_per_day is None
+    with pytest.raises(UserError, match="vz_m_per_day is 'NA'"):
+        read_stakes(path)

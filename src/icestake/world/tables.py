@@ -5,6 +5,7 @@ import io
 import re
 import unicodedata
 from collections.abc import Collection, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from datetime import datetime
 from functools import cached_property
@@ -80,12 +81,12 @@ class Readings:
 
 
 def read_stakes(path: Path | str, as_run: bool = False) -> Stakes:
-    """With `as_run` it is a run's copy, which may be from when a column `gateway` was ignored and held anything."""
+    """With `as_run` it is a run's copy, which may be from when `CLIMB` and `GATEWAY` were ignored and held anything."""
     sheet = read_sheet(Path(path), STAKE_COLUMNS, OPTIONAL_STAKE_COLUMNS, exact=[CLIMB, GATEWAY])
     ids = sheet.texts("id")
     _refuse_repeats(sheet.path, sheet.lines, ids)
-    x, y, z, vx, vy, vz, planted_s = sheet.numbers(
-        x=np.nan, y=np.nan, z=np.nan, vx_m_per_day=0.0, vy_m_per_day=0.0, vz_m_per_day=0.0, planted_s=0.0
+    x, y, z, vx, vy, planted_s = sheet.numbers(
+        x=np.nan, y=np.nan, z=np.nan, vx_m_per_day=0.0, vy_m_per_day=0.0, planted_s=0.0
     )
     gps = sheet.flags("gps")
     _refuse_any(sheet, np.isnan(x) != np.isnan(y), "give both x and y, or neither")
@@ -93,12 +94,12 @@ def read_stakes(path: Path | str, as_run: bool = False) -> Stakes:
     _refuse_any(sheet, np.isnan(z) & np.nan_to_num(z).any(), "z is empty, but other stakes have an altitude")
     _refuse_any(sheet, planted_s < 0, "planted_s is negative")
     groups = [tuple(dict.fromkeys(filter(None, map(str.strip, cell.split("|"))))) for cell in sheet.cells["group"]]
-    try:
+    vz = gateway = np.zeros(len(ids))
+    ignored = [UserError] * as_run
+    with suppress(*ignored):
+        (vz,) = sheet.numbers(vz_m_per_day=0.0)
+    with suppress(*ignored):
         gateway = sheet.flags(GATEWAY)
-    except UserError:
-        if not as_run:
-            raise
-        gateway = np.zeros(len(ids), bool)
     rare = [column if column.any() else None for column in (vz, gateway)]
     return Stakes(ids, x, y, np.nan_to_num(z), gps, vx, vy, planted_s, groups, sheet.lines, sheet.ignored, *rare)
 
