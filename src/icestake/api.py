@@ -92,7 +92,9 @@ def plan(
         if glacier.ice.is_empty:
             raise UserError(f"{path} leaves none of the ice to plant")
     heights, days = Path(elevation) if elevation else None, _VELOCITY_DAYS[velocity_unit]
-    return plan_survey(glacier, stakes, gps, seed, heights, _paths(velocity), days, range_m, max_slope_deg, gateways)
+    made = plan_survey(glacier, stakes, gps, seed, heights, _paths(velocity), days, range_m, max_slope_deg, gateways)
+    inputs = [path.absolute() for given in (outline, elevation or (), velocity, avoid) for path in _paths(given)]
+    return replace(made, inputs=inputs)
 
 
 def simulate(scenario: Scenario | Location, out: Location, *, workers: int | None = None, resume: bool = False) -> Path:

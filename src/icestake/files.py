@@ -113,6 +113,14 @@ def replacing(path: Path, mode: int = 0o666) -> Iterator[BinaryIO]:
     sync_folder(path.parent)
 
 
+def put_in_place(complete: Path, path: Path) -> None:
+    """As `replacing`, for a file that a library has written by name."""
+    with complete.open("rb") as file:
+        os.fsync(file.fileno())
+    complete.replace(path)
+    sync_folder(path.parent)
+
+
 def write_whole(path: Path, content: bytes, mode: int = 0o666) -> None:
     """Writes a file that is either absent or complete, even after a power cut."""
     with replacing(path, mode) as file:

@@ -10,7 +10,6 @@ from icestake.cli._field import SLOPE
 from icestake.errors import UserError
 
 _FILE = click.Path(dir_okay=False, path_type=Path)
-_OUTPUTS = ("scenario.toml", "stakes.csv", "plan.png", "outline.gpkg", "elevation.tif")
 
 
 @click.command("plan")
@@ -62,19 +61,15 @@ def command(
 
     OUTLINE is a GeoJSON, GeoPackage, Shapefile or KML file of polygons, in any CRS.
     """
-    inputs = {path.resolve() for path in (outline, elevation, *velocity) if path}
-    if clash := [name for name in _OUTPUTS if (out / name).resolve() in inputs]:
-        raise UserError(f"the plan would write over its own input, {out / clash[0]}; choose another folder")
-    if not overwrite and (taken := [name for name in _OUTPUTS if (out / name).exists()]):
-        raise UserError(f"{out / taken[0]} exists; choose another folder, or pass --overwrite")
-
     from icestake import api
     from icestake.field.plan.battery import battery_text
+    from icestake.field.plan.folder import FILES, refuse_to_replace
     from icestake.field.plan.picture import draw
 
+    refuse_to_replace(out, filter(None, (outline, elevation, *velocity, *options["avoid"])), overwrite)
     plan = api.plan(outline, elevation=elevation, velocity=velocity, **options)
     try:
-        scenario = plan.write(out)
+        scenario = plan.write(out, overwrite)
         draw(plan, out / "plan.png")
     except OSError as error:
         raise UserError(f"cannot write {error.filename or out}: {error.strerror}") from error
@@ -85,5 +80,5 @@ def command(
     click.echo(battery_text())
     for warning in plan.warnings:
         click.echo(f"Warning: {warning}")
-    click.echo(f"Wrote {', '.join(_OUTPUTS if elevation else _OUTPUTS[:-1])} in {out}. To try it:")
+    click.echo(f"Wrote {', '.join(FILES if elevation else FILES[:-1])} in {out}. To try it:")
     click.echo(f"  icestake run {shlex.quote(str(scenario))} --out {shlex.quote(str(out / 'run'))} --engine sim")

@@ -75,7 +75,7 @@ def test_a_damaged_polygon_is_not_dropped_in_silence(tmp_path, damage):
     path = tmp_path / "a.geojson"
     features(path, ("", ICE), ("rock", shapely.box(430_200, 5_150_200, 430_400, 5_150_400)))
     path.write_text(path.read_text().replace("430200.0", damage, 1))
-    with pytest.raises(UserError, match=r"feature 2 has no geometry|coordinates are not valid"):
+    with pytest.raises(UserError, match=r"feature 2 of the layer 'a' has no geometry|coordinates are not valid"):
         read_outline(path, "EPSG:32632")
 
 
@@ -130,7 +130,7 @@ def test_a_polygon_in_a_hole_is_ice_only_if_it_says_so(tmp_path, radius_m):
     with pytest.raises(UserError, match="feature 2 lies in a hole of another"):
         cover(path, (ICE, {"objektart": "Gletscher"}), (inner, {"objektart": "Fels"}))
     assert cover(path, (ICE, {}), (inner, {"type": "rock"})).area == pytest.approx(ICE.area)
-    assert cover(path, (ICE, {}), (inner, {"type": "ice"})).area == pytest.approx(ICE.area + inner.area)
+    assert cover(path, (ICE, {"type": "ice"}), (inner, {"type": "ice"})).area == pytest.approx(ICE.area + inner.area)
     assert cover(path, (shapely.MultiPolygon([ICE, inner]), {})).area == pytest.approx(ICE.area + inner.area)
 
 
@@ -142,7 +142,7 @@ def test_other_land_cover_beside_the_ice_is_not_taken_for_it(tmp_path, glacier, 
     path, beside = tmp_path / "a.geojson", shapely.box(432_000, 5_150_000, 433_000, 5_151_000)
     with pytest.raises(UserError, match=r"feature 2 is called .*, so it may not be ice"):
         cover(path, (ICE, glacier), (beside, other))
-    assert cover(path, (ICE, glacier), (beside, {})).area == pytest.approx(ICE.area + beside.area)
+    assert cover(path, (ICE, glacier), (beside, glacier)).area == pytest.approx(ICE.area + beside.area)
 
 
 @pytest.mark.parametrize("width_m", [1000, 5000])
@@ -158,9 +158,7 @@ def test_rock_beside_the_ice_in_another_language_is_refused(tmp_path, glacier, r
             read_outline(path, "EPSG:32632", [choice])
 
 
-@pytest.mark.parametrize(
-    "ids", [("RGI60-11.01450", "RGI60-11.01451"), ("RGI2000-v7.0-G-11-02596", "G008032E46504N"), ("Fee Glacier", "")]
-)
+@pytest.mark.parametrize("ids", [("RGI60-11.01450", "RGI60-11.01451"), ("RGI2000-v7.0-G-11-02596", "G008032E46504N")])
 def test_an_inventorys_glaciers_are_all_ice(tmp_path, ids):
     beside = shapely.box(432_000, 5_150_000, 433_000, 5_151_000)
     ice = cover(tmp_path / "a.geojson", (ICE, {"name": ids[0]}), (beside, {"name": ids[1]}))
@@ -178,3 +176,42 @@ def test_ice_is_chosen_by_a_whole_number_though_some_feature_has_none(tmp_path):
     path, beside = tmp_path / "a.geojson", shapely.box(432_000, 5_150_000, 433_000, 5_151_000)
     cover(path, (ICE, {"type": "ice", "code": 7}), (beside, {"type": "ice", "code": None}))
     assert read_outline(path, "EPSG:32632", ["code=7"]).ice.area == pytest.approx(ICE.area)
+
+
+BESIDE = shapely.box(432_000, 5_150_000, 433_000, 5_151_000)
+
+
+@pytest.mark.parametrize("attribute", ["class", "name", "cover"])
+@pytest.mark.parametrize("label", ["non-glacier", "NonGlacier", "former glacier"])
+def test_no_word_that_ends_in_glacier_makes_ice(tmp_path, attribute, label):
+    with pytest.raises(UserError, match="may not be ice"):
+        cover(tmp_path / "a.geojson", (ICE, {attribute: "glacier"}), (BESIDE, {attribute: label}))
+    assert read_outline(tmp_path / "a.geojson", "EPSG:32632", [f"{attribute}=glacier"]).ice.equals(ICE)
+
+
+def test_a_polygon_of_no_type_beside_one_of_ice_is_refused(tmp_path):
+    with pytest.raises(UserError, match=r"feature 2 .* may not be ice"):
+        cover(tmp_path / "a.geojson", (ICE, {"type": "ice"}), (BESIDE, {}))
+
+
+def test_debris_adds_ice_only_if_it_is_chosen(tmp_path):
+    path = tmp_path / "a.geojson"
+    assert cover(path, (ICE, {"type": "ice"}), (BESIDE, {"type": "debris"})).equals(ICE)
+    assert read_outline(path, "EPSG:32632", ["type=ice"]).ice.equals(ICE)
+    assert read_outline(path, "EPSG:32632", ["type=ice", "type=debris"]).ice.equals(ICE | BESIDE)
+
+
+@pytest.mark.parametrize("turn", [1, -1])
+def test_a_hole_that_is_drawn_in_one_line_with_the_outline_stays_a_hole(tmp_path, turn):
+    loop = [(40, 40), (60, 40), (60, 60), (40, 60), (40, 40)][::turn]
+    line = np.add([(0, 0), (100, 0), (100, 100), (0, 100), (0, 0), *loop], (430_000, 5_150_000))
+    assert cover(tmp_path / "a.geojson", (shapely.Polygon(line), {})).area == pytest.approx(100**2 - 20**2)
+
+
+def test_two_outlines_of_one_glacier_are_refused(tmp_path):
+    path, older = tmp_path / "a.geojson", shapely.box(430_050, 5_150_000, 432_050, 5_151_000)
+    with pytest.raises(UserError, match="one covers a hole of the other"):
+        cover(path, (older, {"type": "ice"}), (ICE, {"type": "ice"}))
+    with pytest.raises(UserError, match="features 1 and 2 overlap"):
+        cover(path, (older, {}), (ICE.envelope, {}))
+    assert read_outline(path, "EPSG:32632", ["all"]).ice.equals(older | ICE.envelope)

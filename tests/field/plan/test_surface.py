@@ -194,3 +194,36 @@ def test_data_for_another_place_or_purpose_are_refused(tmp_path):
     dem.write_text("not a raster")
     with pytest.raises(UserError, match="cannot be read as a raster"):
         elevation_m(dem, OUTLINE, XY)
+
+
+def test_tags_of_an_earlier_packing_do_not_scale_a_raster_again(tmp_path):
+    path = stating(raster(tmp_path / "z.tif", UTM, slope), tags={"scale_factor": "0.1"})
+    assert np.abs(elevation_m(path, OUTLINE, XY)[0] - slope(*XY.T)).max() < 0.15
+    with (
+        rasterio.open(path) as floats,
+        rasterio.open(tmp_path / "i.tif", "w", **floats.meta | {"dtype": "int16"}) as file,
+    ):
+        file.write(floats.read().astype("int16"))
+    with pytest.raises(UserError, match="whole numbers are packed"):
+        elevation_m(stating(tmp_path / "i.tif", tags={"scale_factor": "0.1"}), OUTLINE, XY)
+
+
+@pytest.mark.parametrize("names", [("v", "v_error"), ("count", "dt"), ("VN", "VE")])
+def test_bands_with_other_names_are_velocities_only_if_the_user_names_them(tmp_path, names):
+    path = stating(raster(tmp_path / "v.tif", UTM, lambda *_: 4, lambda *_: 3), descriptions=names)
+    with pytest.raises(UserError, match="cannot tell what to take"):
+        velocity([path], OUTLINE, XY, days=1)
+    assert np.allclose(velocity([f"{path}:{name}" for name in names[::-1]], OUTLINE, XY, days=1)[0], (3, 4))
+
+
+@pytest.mark.parametrize(("order", "skipped", "cause"), [("xy", [], "stored as"), ("yx", [24, 25], "x has a gap")])
+def test_netcdf_axes_that_gdal_would_misread_are_refused(tmp_path, order, skipped, cause):
+    axes = {"x": np.delete(X0 - 95.0 + 10 * np.arange(150), skipped), "y": Y0 - 95.0 + 10 * np.arange(90)}
+    with netcdf_file(tmp_path / "z.nc", "w") as file:
+        for name, values in axes.items():
+            file.createDimension(name, len(values))
+            axis = file.createVariable(name, "d", (name,))
+            axis[:], axis.standard_name = values, f"projection_{name}_coordinate"
+        file.createVariable("z", "f", tuple(order))[:] = 900
+    with pytest.raises(UserError, match=cause):
+        elevation_m(tmp_path / "z.nc", OUTLINE, XY)

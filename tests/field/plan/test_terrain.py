@@ -162,7 +162,7 @@ def test_a_polygon_that_may_not_be_ice_is_refused_by_its_name(tmp_path, name):
     beside = shapely.box(EAST + 600, NORTH, EAST + 900, NORTH + 600)
     with pytest.raises(UserError, match=f"feature 2 is called '{name.lower()}'"):
         read_outline(save(tmp_path / "ice.gpkg", SMALL, beside, name=["Lake Glacier", name]))
-    marked = save(tmp_path / "marked.gpkg", SMALL, beside, name=["Blakeley Glacier", name], kind=["", "ice"])
+    marked = save(tmp_path / "marked.gpkg", SMALL, beside, name=["Blakeley Glacier", name], kind=["ice", "ice"])
     assert read_outline(marked).ice.area == 900 * 600
 
 

@@ -1,66 +1,34 @@
 """A team's own no-go areas, from any vector file. Each feature is avoided whole, or the file is refused by its name."""
 
 import re
-import struct
-import warnings
 from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
-import pyogrio
 import shapely
-from pyogrio.errors import DataLayerError, DataSourceError
-from pyproj import CRS, Transformer
+from pyproj import CRS
 
 from icestake.errors import UserError
 from icestake.field.gis.archives import vector_files
 from icestake.field.gis.coordinates import Box, require_crs
 from icestake.field.gis.enclosure import Outline, barred_by, barred_together, outlines_of
-from icestake.field.gis.written_corners import HAS_RADIUS, refuse_skipped
+from icestake.field.gis.vectors import VectorLayer, read_layers, refuse_unread_attributes
+from icestake.field.gis.written import HAS_RADIUS
 from icestake.field.ground import Hazard
 from icestake.field.shapes import densified
-from icestake.world.datum import from_degrees
+from icestake.world.datum import Move, between, from_degrees
 
 _SIDE_DEGREES, _SIDE_M = 0.01, 1000.0  # a side that is straight in the file's CRS is curved in the survey's
 _MOST_PIECES = 100_000
 _FAR_M = 50_000.0  # a corner this far off, which some slip would put in the survey, is taken for that slip
-_COPIES_IN_GPX = ("route_points", "track_points")  # GDAL lists each line's points again
 _OF_RADIUS = re.compile("radius|diameter|proximity", re.IGNORECASE)
-_WKB_LINE, _WKB_LINES = 2, 5
-_WKB_HEAD = 9  # bytes: order, kind and count
 
 
 class Avoided(NamedTuple):
     hazard: Hazard
     features: int
     outside: int  # of them, which lie wholly outside the survey
-
-
-class _Layer(NamedTuple):
-    path: Path
-    name: str
-    driver: str
-    crs: str | None
-    shapes: np.ndarray
-
-    def attributes(self) -> dict[str, np.ndarray]:
-        """Only names and radii, since the reader fails on some kinds of list."""
-        with warnings.catch_warnings(action="ignore"):
-            fields = pyogrio.read_info(self.path, self.name)["fields"]
-            if not (wanted := [name for name in fields if name.lower() == "name" or _OF_RADIUS.search(name)]):
-                return {}
-            meta, _, _, columns = pyogrio.raw.read(
-                self.path, self.name, columns=wanted, read_geometry=False, datetime_as_string=True
-            )
-        return dict(zip(meta["fields"], columns, strict=True))
-
-    def refuse(self, features: np.ndarray, cause: str) -> None:
-        """Names the first of these features, if there is any."""
-        for row in features[:1].tolist():
-            names = [column[row] for name, column in self.attributes().items() if name.lower() == "name"]
-            called = f" ({names[0]!r})" if names and isinstance(names[0], str) and names[0] else ""
-            raise UserError(f"{self.path}: feature {row + 1}{called} of the layer {self.name!r} {cause}")
 
 
 def read_avoided(path: Path, crs: str | None, box: Box) -> Avoided:
@@ -75,9 +43,20 @@ def read_avoided(path: Path, crs: str | None, box: Box) -> Avoided:
 
 
 def read_polygons(path: Path, crs: str | None, box: Box) -> shapely.Geometry:
-    """For ground that is opened, where no line or tangled ring may be taken for more than was meant."""
+    """For ground that is opened, where nothing may be taken for more than was meant."""
     with vector_files(path, every_member=True) as files:
-        area = shapely.union_all([area for file in files for area in _read_areas(file, crs, box, only_polygons=True)])
+        layers = [layer for file in files for layer in read_layers(file)]
+        for layer in layers:
+            kinds = (shapely.GeometryType.POLYGON, shapely.GeometryType.MULTIPOLYGON)
+            is_other = ~np.isin(shapely.get_type_id(layer.shapes), kinds) & layer.is_drawn
+            layer.refuse(np.flatnonzero(is_other), "is no polygon; draw the ground that was inspected as one")
+            layer.refuse(np.flatnonzero(~shapely.is_valid(layer.shapes)), "crosses itself; draw it again")
+        if len(layers) > 1:
+            names = ", ".join(layer.name for layer in layers)
+            raise UserError(f"{path}: there are several polygon layers ({names}); keep only what was inspected, in one")
+        if any(layer.written.hides_polygons for layer in layers):
+            raise UserError(f"{path}: one of its polygons is switched off; remove it, or show it if it was inspected")
+        area = shapely.union_all([area for layer in layers for area in _areas(layer, crs, box)])
     if area.is_empty:
         raise UserError(f"{path}: it has no polygon in the survey; {_needs(crs)}")
     return area
@@ -87,51 +66,12 @@ def _needs(crs: str | None) -> str:
     return "is longitude first, and its CRS right?" if crs else "with no `crs`, it must be in the survey's metres"
 
 
-def _read_areas(path: Path, crs: str | None, box: Box, only_polygons: bool = False) -> Iterator[shapely.Geometry]:
-    try:
-        layers = _read_layers(path)
-        for layer in layers:
-            if only_polygons:
-                kinds = (shapely.GeometryType.POLYGON, shapely.GeometryType.MULTIPOLYGON)
-                is_other = ~np.isin(shapely.get_type_id(layer.shapes), kinds)
-                layer.refuse(np.flatnonzero(is_other), "is no polygon; draw the ground that was inspected as one")
-                layer.refuse(np.flatnonzero(~shapely.is_valid(layer.shapes)), "crosses itself; draw it again")
-            yield from _areas(layer, crs, box)
-    except UnicodeDecodeError as error:
-        raise UserError(f"{path}: its text is not UTF-8; save it as UTF-8") from error
-    refuse_skipped(path, [layer.shapes for layer in layers])
+def _read_areas(path: Path, crs: str | None, box: Box) -> list[shapely.Geometry]:
+    refuse_unread_attributes(layers := read_layers(path), _OF_RADIUS.search)
+    return [area for layer in layers for area in _areas(layer, crs, box)]
 
 
-def _read_layers(path: Path) -> list[_Layer]:
-    layers = []
-    try:
-        with warnings.catch_warnings(action="ignore"):  # GDAL's remarks on open rings and the like, which are mended
-            for name, kind in pyogrio.list_layers(path):
-                driver = pyogrio.read_info(path, name)["driver"]
-                if kind and not (driver == "GPX" and name in _COPIES_IN_GPX):
-                    meta, _, wkb, _ = pyogrio.raw.read(path, name, columns=[], force_2d=True)
-                    layers.append(_Layer(path, name, driver, meta["crs"], np.array([*map(_shape, wkb)], object)))
-    except (DataSourceError, DataLayerError) as error:
-        raise UserError(f"{path}: cannot be read as GeoJSON, GeoPackage, Shapefile, KML or GPX ({error})") from error
-    return [layer for layer in layers if len(layer.shapes)]
-
-
-def _shape(wkb: bytes | None) -> shapely.Geometry | None:
-    """GEOS has no line of one point, which a receiver writes whenever it gets a single fix."""
-    shape = shapely.from_wkb(wkb, on_invalid="fix")
-    wkb = wkb if wkb and len(wkb) >= _WKB_HEAD else None
-    if shape is not None or wkb is None or (kind := struct.unpack_from("<I", wkb, 1)[0]) not in (_WKB_LINE, _WKB_LINES):
-        return shape
-    lines, at = [], _WKB_HEAD * (kind == _WKB_LINES)
-    while at < len(wkb):
-        (count,) = struct.unpack_from("<I", wkb, at + 5)
-        points = np.frombuffer(wkb, "<f8", 2 * count, at + _WKB_HEAD).reshape(-1, 2)
-        lines += [np.vstack([points, points[-1:]])] * bool(count)
-        at += _WKB_HEAD + points.nbytes
-    return shapely.MultiLineString(lines)
-
-
-def _areas(layer: _Layer, crs: str | None, box: Box) -> list[shapely.Geometry]:
+def _areas(layer: VectorLayer, crs: str | None, box: Box) -> list[shapely.Geometry]:
     """What each feature bars of the box. Some receivers begin a new track after each break, so those count together."""
     features, survey = list(_outlines(layer, crs, box)), shapely.box(*box)
     areas = [barred_by(outlines).intersection(survey) for outlines in features]
@@ -142,10 +82,9 @@ def _areas(layer: _Layer, crs: str | None, box: Box) -> list[shapely.Geometry]:
     return areas
 
 
-def _outlines(layer: _Layer, crs: str | None, box: Box) -> Iterator[list[Outline]]:
+def _outlines(layer: VectorLayer, crs: str | None, box: Box) -> Iterator[list[Outline]]:
     """Of each feature, in the survey's metres; none if it is far away. One without any point is no feature."""
     shapes = layer.shapes
-    layer.refuse(np.flatnonzero(shapely.is_missing(shapes)), "has no geometry that can be read; mend or remove it")
     _refuse_circles(layer)
     stated = CRS(layer.crs) if layer.crs else None
     if stated and stated.name.startswith("Undefined"):  # a GeoPackage's own entries for "no CRS"
@@ -153,11 +92,9 @@ def _outlines(layer: _Layer, crs: str | None, box: Box) -> Iterator[list[Outline
     in_degrees = bool(stated and stated.is_geographic)
     if not crs:
         _refuse_degrees(layer, in_degrees)
-    move = Transformer.from_crs(stated, crs, always_xy=True) if stated and crs else None
-    if stated and crs and stated.to_2d().equals(4326, ignore_axis_order=True):
-        move = from_degrees(crs, box)
+    move = between(stated.to_2d(), crs, box, layer.path)[0] if stated and crs else None
     corners, owner = shapely.get_coordinates(shapes, return_index=True)
-    placed = np.column_stack(move.transform(*corners.T)) if move else corners
+    placed = np.column_stack(move(*corners.T)) if move else corners
     if crs:
         _refuse_slips(layer, corners, placed, owner, move, crs, box)
     layer.refuse(
@@ -178,7 +115,7 @@ def _outlines(layer: _Layer, crs: str | None, box: Box) -> Iterator[list[Outline
         yield outlines
 
 
-def _moved(corners: np.ndarray, move: Transformer, in_degrees: bool) -> np.ndarray:
+def _moved(corners: np.ndarray, move: Move, in_degrees: bool) -> np.ndarray:
     """A side goes the short way round the Earth, unless the shape would then have no width, as a polar cap's box."""
     if in_degrees and np.mod(corners[:, 0] - corners[0, 0], 360).any():
         corners = np.column_stack([np.unwrap(corners[:, 0], period=360), corners[:, 1]])
@@ -188,19 +125,19 @@ def _moved(corners: np.ndarray, move: Transformer, in_degrees: bool) -> np.ndarr
         corners = shapely.get_coordinates(densified(np.array([line]), side))
     if in_degrees:
         corners[:, 0] = (corners[:, 0] + 180) % 360 - 180
-    return np.column_stack(move.transform(*corners.T))
+    return np.column_stack(move(*corners.T))
 
 
-def _refuse_circles(layer: _Layer) -> None:
+def _refuse_circles(layer: VectorLayer) -> None:
     """Web maps save a circle as a point with an attribute, whose unit is theirs alone."""
     if (points := shapely.get_dimensions(layer.shapes) == 0).any():
-        table = layer.attributes()
+        table = layer.attributes(lambda name: name.lower() == "name" or _OF_RADIUS.search(name))
         for name in filter(_OF_RADIUS.search, table):
             sized = [bool(re.search("[1-9]", str(each))) for each in table[name]]
             layer.refuse(np.flatnonzero(points & sized), f"{HAS_RADIUS}, or remove the attribute {name!r}")
 
 
-def _refuse_degrees(layer: _Layer, in_degrees: bool) -> None:
+def _refuse_degrees(layer: VectorLayer, in_degrees: bool) -> None:
     """A survey with no CRS cannot place them. GeoJSON claims degrees whatever it holds, so its shapes must tell."""
     if in_degrees and layer.driver != "GeoJSON":
         require_crs(None, f"{layer.path}, which is in degrees,", "give a file in the survey's metres")
@@ -215,11 +152,11 @@ def _refuse_degrees(layer: _Layer, in_degrees: bool) -> None:
 
 
 def _refuse_slips(
-    layer: _Layer,
+    layer: VectorLayer,
     corners: np.ndarray,
     placed: np.ndarray,
     owner: np.ndarray,
-    move: Transformer | None,
+    move: Move | None,
     crs: str,
     box: Box,
 ) -> None:
@@ -227,11 +164,11 @@ def _refuse_slips(
     as_degrees = from_degrees(crs, box).transform
     far = ~(_outside_m(placed, box) < _FAR_M)
     x, y = corners[far].T
-    same = Transformer.from_crs(crs, crs, always_xy=True)
+    move = move or (lambda x, y: (x, y))
     readings = {
-        "if its axes were swapped; is longitude first, and its CRS right?": (move or same).transform(y, x),
-        "if it were west for east, or east for west; is a sign missing?": (move or same).transform(-x, y),
-        "if it were south for north, or north for south; is a sign missing?": (move or same).transform(x, -y),
+        "if its axes were swapped; is longitude first, and its CRS right?": move(y, x),
+        "if it were west for east, or east for west; is a sign missing?": move(-x, y),
+        "if it were south for north, or north for south; is a sign missing?": move(x, -y),
         "if it were in degrees; is longitude first, and its CRS right?": as_degrees(x, y),
         "if it were in degrees, latitude first; is longitude first, and its CRS right?": as_degrees(y, x),
     }

@@ -1,5 +1,6 @@
 """Writes layers of features as GeoPackage, GeoJSON, GPX or CSV, by the file's extension."""
 
+import os
 import re
 import tempfile
 from collections.abc import Collection, Iterator, Sequence
@@ -16,8 +17,10 @@ import shapely
 
 from icestake.errors import UserError
 from icestake.field.gis.coordinates import Box, require_crs, to_degrees
+from icestake.field.gis.earlier import GEOJSON_NAME, description_of, refuse_others_work
 from icestake.field.gis.globe import on_globe
 from icestake.field.shapes import densified
+from icestake.files import put_in_place
 from icestake.storage.csv_file import write_csv
 
 SUFFIXES = (".gpkg", ".geojson", ".gpx", ".csv")
@@ -46,18 +49,19 @@ def check_destination(path: Path, suffixes: Collection[str], crs: str | None = N
 
 @contextmanager
 def replacing(path: Path) -> Iterator[Path]:
-    """A scratch path whose file takes the place of `path` once it is complete."""
+    """A scratch path whose file takes the place of `path` once it is complete, or of the file that a link names."""
+    target = Path(os.path.realpath(path))
     try:
-        with tempfile.TemporaryDirectory(prefix=".icestake-", dir=path.parent) as folder:
+        with tempfile.TemporaryDirectory(prefix=".icestake-", dir=target.parent) as folder:
             scratch = Path(folder) / f"out{path.suffix.lower()}"
             yield scratch
-            for journal in (Path(f"{path}-{suffix}") for suffix in ("wal", "journal")):
+            for journal in (Path(f"{target}-{suffix}") for suffix in ("wal", "journal")):
                 if journal.exists():  # SQLite would lay its pages, even later ones, over the new file
                     raise UserError(
                         f"{path} has a {journal.name} beside it, so another program has it open or has crashed; "
                         "close it there (or open and close it), or choose another --out"
                     )
-            scratch.replace(path)
+            put_in_place(scratch, target)
     except (OSError, pyogrio.errors.DataSourceError, pyogrio.errors.DataLayerError) as error:
         raise UserError(f"cannot write {path}: {getattr(error, 'strerror', None) or error}") from error
 
@@ -66,11 +70,12 @@ def write_layers(path: Path, layers: Sequence[Layer], crs: str | None, box: Box)
     """A CSV file takes the first layer's table alone."""
     suffix = check_destination(path, SUFFIXES, crs)
     with replacing(path) as scratch:
+        refuse_others_work(path, {layer.name: layer.table.column_names for layer in layers})
         if suffix == ".csv":
             write_csv(layers[0].table, scratch)
         elif suffix == ".gpkg":
             for layer in layers:
-                _write_ogr(scratch, layer, "GPKG", crs, {})
+                _write_ogr(scratch, layer, "GPKG", crs, {"DESCRIPTION": description_of(layer.table.column_names)})
         elif suffix == ".geojson" and crs is not None:
             _write_ogr(scratch, _merged(layers, crs, box), "GeoJSON", None, {"COORDINATE_PRECISION": "8"})
         elif crs is not None:
@@ -97,7 +102,7 @@ def _merged(layers: Sequence[Layer], crs: str, box: Box) -> Layer:
     """GeoJSON holds one layer, so each feature says which it came from."""
     tables = [layer.table.add_column(0, "layer", pa.repeat(layer.name, len(layer.table))) for layer in layers]
     geometry = on_globe(np.concatenate([layer.geometry for layer in layers]), crs, box)
-    return Layer("icestake", "Unknown", geometry, pa.concat_tables(tables, promote_options="default"))
+    return Layer(GEOJSON_NAME, "Unknown", geometry, pa.concat_tables(tables, promote_options="default"))
 
 
 def _write_gpx(path: Path, layers: Sequence[Layer], crs: str, box: Box) -> None:

@@ -2,7 +2,6 @@
 
 import math
 import re
-import warnings
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -10,16 +9,15 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
-import pyogrio
 import pyproj
 import shapely
-from pyogrio.errors import DataLayerError, DataSourceError
 from pyproj import CRS, Transformer
 
 from icestake.errors import UserError
 from icestake.field.gis.archives import vector_files
-from icestake.field.gis.written_corners import refuse_skipped
+from icestake.field.gis.vectors import read_layers, refuse_unread_attributes
 from icestake.field.shapes import polygons_of
+from icestake.world.datum import between
 from icestake.world.map_scale import TRUE_TO_SCALE, grid_scales, utm_zone
 
 ALL = "all"
@@ -92,16 +90,24 @@ def read_outline(path: Path | str, crs: str | None = None, choice: Sequence[str]
         raise UserError(f"{path}: the coordinates are not valid in {source.name}; name the right system with --crs")
     middle = (float(np.degrees(np.angle(np.exp(1j * np.radians(lon)).mean()))), float(lat.mean()))
     target = source if _true_to_scale(source, corners.mean(axis=0)) else CRS(utm_zone(*middle))
-    to_target = Transformer.from_crs(source, target, always_xy=True)
-    polygons = shapely.transform(polygons, to_target.transform, interleaved=False)
+    there = Transformer.from_crs(4326, target, always_xy=True).transform(*middle)
+    polygons = shapely.transform(polygons, between(source, target, (*there, *there), path)[0], interleaved=False)
     x0, y0, x1, y1 = shapely.total_bounds(polygons)
     if not max(x1 - x0, y1 - y0) <= MAX_EXTENT_M:
         raise UserError(
             f"{path}: read as {source.name}, the outline spans more than {MAX_EXTENT_M / 1000:.0f} km; "
             "keep one glacier in the file, or name the right system with --crs"
         )
-    polygons = shapely.make_valid(polygons, method="structure", keep_collapsed=False)
-    return Outline(_ice(path, polygons, kinds, features), target, source)
+    mended = np.array([_mended(each, kind == "rock") for each, kind in zip(polygons, kinds, strict=True)], object)
+    return Outline(_ice(path, mended, kinds, features, ALL in choice), target, source)
+
+
+def _mended(polygon: shapely.Geometry, is_rock: bool) -> shapely.Geometry:
+    """What a ring goes round twice is drawn as a hole, so it is never ice."""
+    filled = shapely.make_valid(polygon, method="structure", keep_collapsed=False)
+    if is_rock or polygon.is_valid:
+        return filled
+    return shapely.union_all(polygons_of(filled & shapely.make_valid(polygon, method="linework").buffer(0)))
 
 
 def _read_polygons(path: Path | str, choice: Sequence[str]) -> tuple[np.ndarray, np.ndarray, np.ndarray, str | None]:
@@ -122,19 +128,15 @@ def _read_polygons(path: Path | str, choice: Sequence[str]) -> tuple[np.ndarray,
 
 
 def _read_layers(path: Path) -> list[_Layer]:
-    layers = []
-    try:
-        with warnings.catch_warnings(action="ignore"):  # GDAL's remarks on open rings and the like, which are mended
-            for name in (name for name, kind in pyogrio.list_layers(path) if kind):
-                meta, _, wkb, columns = pyogrio.raw.read(path, layer=name, force_2d=True)
-                fields = dict(zip(meta["fields"], columns, strict=True))
-                layers.append(_Layer(name, shapely.from_wkb(wkb, on_invalid="fix"), fields, meta["crs"]))
-    except (DataSourceError, DataLayerError, UnicodeDecodeError) as error:
-        raise UserError(f"{path}: cannot be read as GeoJSON, GeoPackage, Shapefile or KML ({error})") from error
-    for layer in (layer for layer in layers if layer.areas()[0].size):
-        for row in np.flatnonzero(shapely.is_missing(layer.shapes) | shapely.is_empty(layer.shapes)):
-            raise UserError(f"{path}: feature {row + 1} has no geometry that can be read; mend it or remove it")
-    refuse_skipped(path, [layer.shapes for layer in layers])
+    read, layers = read_layers(path), []
+    if sum(layer.is_drawn.sum() for layer in read) > 1:
+        refuse_unread_attributes(read)
+    for layer in read:
+        if (shapely.get_dimensions(layer.shapes) == 2).any():
+            empty = np.flatnonzero(shapely.is_empty(layer.shapes) & layer.is_drawn)
+            layer.refuse(empty, "has no geometry; mend or remove it")
+        fields = {name: column[layer.is_drawn] for name, column in layer.attributes().items()}
+        layers.append(_Layer(layer.name, layer.shapes[layer.is_drawn], fields, layer.crs))
     return layers
 
 
@@ -153,28 +155,34 @@ def _refuse_rock_without_area(path: Path | str, layer: _Layer, is_outline: bool)
 
 
 def _kinds(path: Path | str, layer: _Layer, choice: Sequence[str]) -> list[str]:
-    """For each feature: ice, rock, debris, unmarked, or the words that put it in doubt, in quotes."""
+    """For each feature: ice, rock, debris, unmarked, aside, or the words that put it in doubt, in quotes.
+
+    One that is set aside neither adds ice nor takes any away.
+    """
     words = [layer.words(row) for row in range(len(layer.shapes))]
     is_chosen = _chosen(path, layer, choice)
     rows = np.unique(layer.areas()[1]).tolist()
     kinds = ["unmarked"] * len(words)
     for row in rows:
-        if words[row] & (NOT_ICE | DEBRIS):
-            kinds[row] = "rock" if words[row] & NOT_ICE else "debris"
-        elif choice:
-            kinds[row] = "ice" if is_chosen[row] else "rock"
-        elif any(_word(field[row]) in ICE for field in layer.kinds()):
+        says_ice = any(_word(field[row]) in ICE for field in layer.kinds())
+        if words[row] & NOT_ICE or (choice and not is_chosen[row]):
+            kinds[row] = "rock"
+        elif words[row] & DEBRIS:
+            kinds[row] = "debris" if choice else "aside"
+        elif choice or says_ice:
             kinds[row] = "ice"
-    rows = [row for row in rows if kinds[row] not in ("rock", "debris")]
+    rows = [row for row in rows if kinds[row] in ("ice", "unmarked")]
     varying = {name: field for name, field in layer.fields.items() if len({*map(_word, field[rows])}) > 1}
     uses = Counter(word for row in rows for word in words[row])
-    for row in rows if len(words) > 1 else ():
-        if kinds[row] == "unmarked":
-            own = [word for word in words[row] if uses[word] == 1]  # rock may bear the name of its glacier
-            is_named = any(_NAMED_ICE.match(word) or _INVENTORY_ID.fullmatch(word) for word in own)
-            labels = [f"{name} = {field[row]}" for name, field in varying.items() if _is_label(name, field[row])]
-            if doubts := [word.replace("_", " ") for word in _hints(words[row])] or labels * (not is_named):
-                kinds[row] = repr(", ".join(doubts[:3]))
+    for row in rows if len(words) > 1 and not choice else ():
+        cells = {name: field[row] for name, field in varying.items()}
+        labels = {name: cell for name, cell in cells.items() if _OF_KIND.fullmatch(name) and _word(cell) not in ICE}
+        hints = _hints(words[row]) if kinds[row] == "unmarked" else []
+        has_id = any(uses[word] == 1 and _INVENTORY_ID.fullmatch(word) for word in words[row])  # rock may share one
+        if kinds[row] == "unmarked" and not has_id:
+            labels |= {name: cell for name, cell in cells.items() if _is_label(name, cell)}
+        if doubts := [word.replace("_", " ") for word in hints] or [f"{key} = {cell}" for key, cell in labels.items()]:
+            kinds[row] = repr(", ".join(doubts[:3]))
     return kinds
 
 
@@ -205,17 +213,17 @@ def _word(value: object) -> str:
     return re.sub(r" |(?<=[a-z])(?=[A-Z])", "_", str(value).strip()).lower()
 
 
-def _ice(path: Path | str, polygons: np.ndarray, kinds: np.ndarray, features: np.ndarray) -> shapely.Geometry:
+def _ice(
+    path: Path | str, polygons: np.ndarray, kinds: np.ndarray, features: np.ndarray, may_overlap: bool
+) -> shapely.Geometry:
     """The union of the ice, less the rock. Land-cover layers draw rock twice: as a hole, and as a polygon in it."""
-    ice = np.flatnonzero(~np.isin(kinds, ("rock", "debris")))
+    ice = np.flatnonzero(~np.isin(kinds, ("rock", "debris", "aside")))
     for row, _ in _inside(polygons, ice, polygons[ice], smaller=True):
         raise UserError(
             f"{path}: polygon {row + 1}, of {polygons[row].area:,.0f} m2, lies inside another. "
             'If it is rock, make it a hole or give it an attribute "type" that is "rock"; if it is ice, remove it'
         )
-    holes = [
-        (row, shapely.Polygon(ring)) for row in ice for each in polygons_of(polygons[row]) for ring in each.interiors
-    ]
+    holes = [(row, hole) for row in ice for hole in _holes(polygons[row])]
     for row, hole in _inside(polygons, ice[kinds[ice] != "ice"], np.array([h for _, h in holes], object)):
         if features[row] != features[holes[hole][0]]:
             raise UserError(
@@ -226,10 +234,34 @@ def _ice(path: Path | str, polygons: np.ndarray, kinds: np.ndarray, features: np
         raise UserError(
             f"{path}: feature {features[row] + 1} is called {kinds[row]}, so it may not be ice. {_SAY_WHICH}; {_CHOOSE}"
         )
-    whole = shapely.union_all(polygons[kinds != "rock"]).difference(shapely.union_all(polygons[kinds == "rock"]))
+    _refuse_overlaps(path, polygons[ice], features[ice], may_overlap)
+    whole = shapely.union_all(polygons[~np.isin(kinds, ("rock", "aside"))])
+    whole -= shapely.union_all(polygons[kinds == "rock"])
     if not whole.area:
         raise UserError(f"{path}: there is no polygon of ice in the file; an outline must enclose an area")
     return whole
+
+
+def _refuse_overlaps(path: Path | str, polygons: np.ndarray, features: np.ndarray, may_overlap: bool) -> None:
+    """Two outlines of one glacier disagree on where its ice is. Neighbours may share a sliver."""
+    for first, second in shapely.STRtree(polygons).query(polygons, "intersects").T:
+        one, other = polygons[first], polygons[second]
+        if first >= second or not (shared_m2 := (one & other).area) or one.equals(other):
+            continue
+        both = f"{path}: features {features[first] + 1} and {features[second] + 1}"
+        is_sliver = shared_m2 < (1 - _NEARLY) * min(one.area, other.area)
+        if not is_sliver and (_covers_a_hole(one, other) or _covers_a_hole(other, one)):
+            raise UserError(f"{both} overlap, and one covers a hole of the other; keep only the present outline")
+        if not (is_sliver or may_overlap):
+            raise UserError(f"{both} overlap; keep only the present outline, or join them. `plan` also takes --ice all")
+
+
+def _covers_a_hole(cover: shapely.Geometry, holed: shapely.Geometry) -> bool:
+    return any((hole & cover).area > (1 - _NEARLY) * hole.area for hole in _holes(holed))
+
+
+def _holes(shape: shapely.Geometry) -> list[shapely.Polygon]:
+    return [shapely.Polygon(ring) for each in polygons_of(shape) for ring in each.interiors]
 
 
 def _inside(polygons: np.ndarray, rows: np.ndarray, others: np.ndarray, smaller: bool = False) -> np.ndarray:

@@ -16,6 +16,7 @@ from scipy.spatial import cKDTree
 from icestake.errors import UserError
 from icestake.field.crevasses.detect import MIN_RATE_M_PER_DAY
 from icestake.field.plan import advice, forecast, surface
+from icestake.field.plan.folder import FILES, refuse_to_replace
 from icestake.field.plan.gateways import gateway_warnings, place_gateways
 from icestake.field.plan.margins import Margins, Outcome, margins
 from icestake.field.plan.outline import Outline
@@ -26,6 +27,7 @@ from icestake.record.central import Central, central_bound
 from icestake.stake.ports import RadioSheet, RangingSheet, TerrainSheet
 from icestake.world.builtin import Survey, sites
 from icestake.world.builtin.layout import numbered_ids, with_group
+from icestake.world.datum import tied_to_gps
 from icestake.world.scenario import load_scenario
 from icestake.world.settings import REALISTIC, GroundFiles
 from icestake.world.slips import LONE_GROUP, is_lone
@@ -52,6 +54,7 @@ class Plan:
     terrain: Terrain
     max_slope_deg: float
     margins: Margins
+    inputs: Sequence[Path] = ()  # the files that it was made from
 
     @cached_property
     def steep(self) -> shapely.Geometry:
@@ -97,8 +100,13 @@ class Plan:
             f"{math.ceil(100 * slowest)} cm a day, or twice that in rough flow."
         )
 
-    def write(self, folder: Path) -> Path:
-        """The scenario, with the outline and the elevations that routes will need. Returns its path."""
+    def write(self, folder: Path | str, overwrite: bool = False) -> Path:
+        """The scenario, with the outline and the elevations that routes will need. Returns its path.
+
+        It replaces an earlier plan, other files only with `overwrite`, and its own inputs never.
+        """
+        folder = Path(folder)
+        refuse_to_replace(folder, self.inputs, overwrite or (folder / FILES[0]).exists())
         folder.mkdir(parents=True, exist_ok=True)
         ground = write_terrain(folder, self.terrain, self.outline.crs) | {"max_slope_deg": self.max_slope_deg}
         return replace(self.survey, settings=self.survey.settings | {"ground": ground}).write(folder)
@@ -117,6 +125,10 @@ class Plan:
             lines[-1] += f"; the median 95% reach of the unambiguous ones is {medians_m[1]:.2f} m"
         if fastest := np.hypot(stakes.vx_m_per_day, stakes.vy_m_per_day).max():
             lines.append(f"the fastest stake moves {fastest:.3g} m a day")
+        lines.append(
+            f"regions hold on ice of up to {self.survey.settings['terrain']['max_speed_m_per_day']:g} m a day; for "
+            f"faster ice, {'' if fastest else 'give --velocity or '}raise terrain.max_speed_m_per_day in the scenario"
+        )
         if stakes.gateway is not None:
             lines.append(f"gateways: {', '.join(compress(stakes.ids, stakes.gateway))}")
         if self.terrain.elevation:
@@ -158,6 +170,7 @@ def plan_survey(
     Velocities with no stated unit are in metres per `velocity_days`.
     """
     _check_size(outline, count, gps, range_m)
+    tied_to_gps(outline.crs, outline.crs, outline.ice.bounds, "the outline")
     if not 0 <= gateways <= min(count, MAX_GATEWAYS):
         raise UserError(f"a plan of {count:,} stakes can have 0 to {min(count, MAX_GATEWAYS):,} gateways")
     rng = np.random.default_rng(seed % 2**64)

@@ -7,10 +7,12 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
-from pyproj import CRS, Transformer
+from pyproj import CRS
 
 from icestake.errors import UserError
+from icestake.field.plan.netcdf_axes import refuse_misread_axes
 from icestake.field.plan.outline import Outline
+from icestake.world.datum import bounds_in
 
 MAX_RASTER_SIDE = 1000  # a finer raster is thinned to this many cells a side
 NAMES = {  # of variables and bands: ITS_LIVE, MEaSUREs, PROMICE, BedMachine, ice-flow models and CF
@@ -18,8 +20,6 @@ NAMES = {  # of variables and bands: ITS_LIVE, MEaSUREs, PROMICE, BedMachine, ic
     "vx": "vx|uvelsurf(obs)?|land_ice_surface_(x|easting|eastward)_velocity",
     "vy": "vy|vvelsurf(obs)?|land_ice_surface_(y|northing|northward)_velocity",
 }
-_NO_COMPONENT = re.compile("speed|dir|angle|azimuth|magnitude", re.IGNORECASE)
-_SECOND = re.compile("north|(?<![a-z])[yv]$", re.IGNORECASE)  # a first band of this name is vy
 _TYPE_LIMITS = (-(2**31), -(2**31) + 1, -(2**15), -(2**15) + 1, 2**15 - 1, 2**16 - 1, 2**31 - 1)
 _STRIP_CELLS = 4_000_000  # read at a time in the search for voids
 _CLIFF_M = 200.0  # higher than any ice front
@@ -55,14 +55,20 @@ class _Band(NamedTuple):
         return self.raster.units[self.number - 1] or self.tag("units", "unit")
 
 
-def split_variable(path: Path) -> tuple[Path, str]:
+def variable_of(path: Path) -> tuple[Path, str]:
     """`FILE:NAME` names a variable or a band."""
     file, _, variable = str(path).removeprefix("netcdf:").removeprefix("NETCDF:").rpartition(":")
     if path.is_file() or not file:
         file, variable = str(path), ""
-    if not Path(file).is_file():
-        raise UserError(f"there is no file {file}")
     return Path(file), variable
+
+
+def split_variable(path: Path) -> tuple[Path, str]:
+    """As `variable_of`, for a file that must be there."""
+    file, variable = variable_of(path)
+    if not file.is_file():
+        raise UserError(f"there is no file {file}")
+    return file, variable
 
 
 def read_raster(
@@ -80,6 +86,8 @@ def read_raster(
             whole = stack.enter_context(rasterio.open(file))
             parts = [stack.enter_context(rasterio.open(name)) for name in whole.subdatasets] or [whole]
             bands = _choose(file, [_Band(part, n) for part in parts for n in part.indexes], columns, variable)
+            for band in bands if whole.driver == "netCDF" else ():
+                refuse_misread_axes(file, band.name)
             crs = _crs_of(bands[0], outline)
             cells = [
                 _cells(file, band, column, crs.to_2d(), outline, side, keep_voids)
@@ -124,7 +132,7 @@ def _choose(file: Path, bands: list[_Band], columns: tuple[str, ...], variable: 
         return chosen
     wanted = " and for ".join(columns)
     netcdf = any(band.tag("netcdf_varname") for band in bands) and len(bands) * len(columns) > 1
-    is_named_otherwise = len(columns) > 1 and (_NO_COMPONENT.search(names) or _SECOND.search(bands[0].name))
+    is_named_otherwise = columns != ("z",) and any(band.name for band in bands)
     if variable or netcdf or is_named_otherwise or any(_is(band, other) for band in bands for other in NAMES):
         raise UserError(f"{file}: cannot tell what to take for {wanted}; it has {names}. Name one as {file}:NAME")
     if len(bands) != len(columns):
@@ -147,7 +155,7 @@ def _cells(file: Path, band: _Band, column: str, crs: CRS, outline: Outline, sid
     from rasterio.windows import Window
 
     raster, pieces = band.raster, []
-    x0, y0, x1, y1 = Transformer.from_crs(outline.crs, crs, always_xy=True).transform_bounds(*outline.ice.bounds)
+    x0, y0, x1, y1 = bounds_in(crs, outline.crs, outline.ice.bounds, file)
     x1 += 360 * (crs.is_geographic and x1 < x0)
     for turn in (-360, 0, 360) if crs.is_geographic else (0,):
         corners = np.array(~raster.transform * (np.array([x0, x0, x1, x1]) + turn, np.array([y0, y1, y0, y1])))
@@ -166,8 +174,12 @@ def _cells(file: Path, band: _Band, column: str, crs: CRS, outline: Outline, sid
         raise NoOverlapError(f"{file}: read as {crs.name}, the raster does not overlap the outline")
     x, y, stored = np.hstack(pieces)
     scale, offset = raster.scales[band.number - 1], raster.offsets[band.number - 1]
-    if (scale, offset) == (1, 0):  # a GeoTIFF made from NetCDF may keep its packing only as tags
-        scale, offset = float(band.tag("scale_factor") or 1), float(band.tag("add_offset") or 0)
+    tagged = float(band.tag("scale_factor") or 1), float(band.tag("add_offset") or 0)
+    if (scale, offset) == (1, 0) != tagged and np.issubdtype(raster.dtypes[band.number - 1], np.integer):
+        raise UserError(
+            f"{file}: its tags say that its whole numbers are packed, but the band has no scale; state it, as in "
+            f"gdal_translate -a_scale {tagged[0]:g} -a_offset {tagged[1]:g}, or save true values as floats"
+        )
     return np.array([x, y, without_fill(stored, column) * scale + offset])
 
 

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
-from pyproj import CRS, Transformer
+from pyproj import CRS
 from scipy.interpolate import LinearNDInterpolator
 from scipy.spatial import QhullError, cKDTree
 
@@ -16,6 +16,7 @@ from icestake.errors import UserError
 from icestake.field.plan import units
 from icestake.field.plan.outline import Outline
 from icestake.field.plan.raster import Grid, NoOverlapError, read_raster, without_fill
+from icestake.world.datum import between
 from icestake.world.sheet import read_sheet
 from icestake.world.slips import ALTITUDES_M, DEGREE_M
 
@@ -50,7 +51,7 @@ def measured_elevation_m(path: Path, outline: Outline, xy: np.ndarray, cell_m: f
         grid = _read_table(path, ("z",), outline) if is_table(path) else read_raster(path, ("z",), outline, side, True)
     except NoOverlapError:
         return z_m
-    points, known = _placed(grid, outline)
+    points, known = _placed(path, grid, outline)
     if grid.values[known].any():  # nothing but zeros is a fill that has no neighbour to stand out from
         values, in_gap = _values_at(grid, points, known, xy)
         in_gap |= is_table(path) and _beside_no_row(points[known], xy)
@@ -121,7 +122,7 @@ def velocity(
             "give --velocity-unit m/yr or m/day"
         )
     grid = parts[0].grid
-    north_x, north_y = _grid_north(CRS.from_epsg(4326) if grid.true_north else grid.crs, outline.crs, xy)
+    north_x, north_y = _grid_north(files[0], CRS.from_epsg(4326) if grid.true_north else grid.crs, outline, xy)
     turned = np.column_stack([vx * north_y + vy * north_x, vy * north_y - vx * north_x])
     return turned, np.any([part.in_gap for part in parts], axis=0)
 
@@ -135,17 +136,17 @@ def _speed_unit(path: Path, unit: str, days: float | None) -> float:
     return stated or 1 / (days or units.DAYS_PER_YEAR)
 
 
-def _grid_north(source: CRS, target: CRS, xy: np.ndarray) -> np.ndarray:
-    """The direction of `source`'s y axis at each point, as unit vectors in `target`."""
-    forward = Transformer.from_crs(source, target, always_xy=True)
-    x, y = forward.transform(xy[:, 0], xy[:, 1], direction="INVERSE")
-    step = np.subtract(forward.transform(x, y + (1e-5 if source.is_geographic else 1.0)), forward.transform(x, y))
+def _grid_north(path: Path, source: CRS, outline: Outline, xy: np.ndarray) -> np.ndarray:
+    """The direction of `source`'s y axis at each point, as unit vectors in the survey."""
+    forward, back = between(source, outline.crs, outline.ice.bounds, path)
+    x, y = back(xy[:, 0], xy[:, 1])
+    step = np.subtract(forward(x, y + (1e-5 if source.is_geographic else 1.0)), forward(x, y))
     return step / np.hypot(*step)
 
 
 def _sample(path: Path, columns: tuple[str, ...], outline: Outline, xy: np.ndarray) -> Sampled:
     grid = _read_table(path, columns, outline) if is_table(path) else read_raster(path, columns, outline)
-    points, known = _placed(grid, outline)
+    points, known = _placed(path, grid, outline)
     in_gap = np.ones(len(xy), dtype=bool)
     if known.any():
         at_stakes, in_gap = _values_at(grid, points, known, xy)
@@ -154,9 +155,9 @@ def _sample(path: Path, columns: tuple[str, ...], outline: Outline, xy: np.ndarr
     return Sampled(at_stakes, in_gap, grid)
 
 
-def _placed(grid: Grid, outline: Outline) -> tuple[np.ndarray, np.ndarray]:
+def _placed(path: Path, grid: Grid, outline: Outline) -> tuple[np.ndarray, np.ndarray]:
     """Each cell's x and y in the survey, and whether it has those and its values."""
-    points = np.column_stack(Transformer.from_crs(grid.crs, outline.crs, always_xy=True).transform(grid.x, grid.y))
+    points = np.column_stack(between(grid.crs, outline.crs, outline.ice.bounds, path)[0](grid.x, grid.y))
     return points, np.isfinite(points).all(axis=1) & np.isfinite(grid.values).all(axis=1)
 
 

@@ -9,9 +9,11 @@ import pyogrio
 import shapely
 from pyproj import CRS, Transformer
 
+from icestake.field.gis.formats import replacing
 from icestake.field.ground import Hazard
 from icestake.field.plan.outline import Outline, read_outline
 from icestake.field.plan.slope import Tile, gentle_ground, sample_tiles, write_tiles
+from icestake.world.datum import between
 from icestake.world.map_scale import grid_scales
 
 OUTLINE_FILE, ELEVATION_FILE = "outline.gpkg", "elevation.tif"
@@ -69,7 +71,8 @@ def read_terrain(
     if outline is None or crs is None:
         return Terrain()
     read = read_outline(outline)
-    move = Transformer.from_crs(read.crs, crs, always_xy=True).transform
+    there = Transformer.from_crs(read.crs, crs, always_xy=True).transform(*read.ice.centroid.coords[0])
+    move = between(read.crs, crs, (*there, *there), outline)[0]
     ice = shapely.make_valid(shapely.transform(read.ice, move, interleaved=False), method="structure")
     ice = ice.buffer(HAIRLINE_M / 2, join_style="mitre").buffer(-HAIRLINE_M / 2, join_style="mitre")
     return terrain_of(Outline(ice, CRS(crs), read.source_crs), elevation, stakes_xy)
@@ -84,10 +87,11 @@ def terrain_of(outline: Outline, elevation: Path | None, stakes_xy: Callable[[],
 
 def write_terrain(folder: Path, terrain: Terrain, crs: CRS) -> dict[str, str]:
     """Returns the keys of a scenario's `[ground]` table that name the files."""
-    (folder / OUTLINE_FILE).unlink(missing_ok=True)
     shapes = np.array([shapely.to_wkb(terrain.ice)], object)
-    pyogrio.raw.write(folder / OUTLINE_FILE, shapes, [], [], geometry_type="Unknown", crs=crs.to_wkt())
+    with replacing(folder / OUTLINE_FILE) as scratch:
+        pyogrio.raw.write(scratch, shapes, [], [], layer="outline", geometry_type="Unknown", crs=crs.to_wkt())
     if terrain.elevation is None:
         return {"outline": OUTLINE_FILE}
-    write_tiles(folder / ELEVATION_FILE, terrain.elevation, crs)
+    with replacing(folder / ELEVATION_FILE) as scratch:
+        write_tiles(scratch, terrain.elevation, crs)
     return {"outline": OUTLINE_FILE, "elevation": ELEVATION_FILE}

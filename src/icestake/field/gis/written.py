@@ -1,61 +1,66 @@
-"""The corners in the text of a GeoJSON, KML or GPX file. GDAL skips the parts that it cannot read, in silence."""
+"""What the text of a GeoJSON, KML or GPX file holds. GDAL skips the parts that it cannot read, in silence."""
 
 import json
 import re
-from collections.abc import Iterable, Iterator
+from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 from xml.dom import expatbuilder
 from xml.dom.minidom import Document, Element, Text
 from xml.parsers.expat import ExpatError
 
 import numpy as np
-import shapely
-from scipy.spatial import cKDTree
 
 from icestake.errors import UserError
-from icestake.field.gis.shapefile_parts import refuse_stale_parts
 
+KML = ("KML", "LIBKML")
 HAS_RADIUS = "has a radius, which is not read; draw its circle as a polygon"
 _GPX_POINTS = ("wpt", "rtept", "trkpt", "rpt")  # the last is a Garmin route's course between its points
-_SUFFIXES = {".geojson", ".json", ".geojsonl", ".geojsons"}
 _BETWEEN = re.compile(r"[\s\x1e]*")  # the texts of a GeoJSON sequence
 
 
-def refuse_skipped(path: Path, shapes: Iterable[np.ndarray]) -> None:
-    """`shapes` are those that were read from each layer."""
-    corners = written_corners(path), np.vstack([np.empty((0, 2)), *map(shapely.get_coordinates, shapes)])
-    written, read = (each[np.isfinite(each).all(axis=1)] for each in corners)  # the callers refuse the others
-    for x, y in written[cKDTree(read).query(written)[0] > 1e-6][:1].tolist():
-        remedy = "save a route as a track, or else " * (path.suffix.lower() == ".gpx") + "mend or remove it"
-        raise UserError(f"{path}: the shape with a corner at {x}, {y} is not a well-formed feature; {remedy}")
-    if path.suffix.lower() == ".shp":
-        refuse_stale_parts(path)
+class Written(NamedTuple):
+    corners: np.ndarray  # (corners, 2), of the shapes that were drawn
+    attributes: Counter[str]  # how many of a KML file's placemarks have a value for each
+    hides_polygons: bool
 
 
-def written_corners(path: Path) -> np.ndarray:
-    """As (corners, 2). None for other formats."""
-    suffix = path.suffix.lower()
+NOTHING_WRITTEN = Written(np.empty((0, 2)), Counter(), False)
+
+
+def as_written(path: Path, driver: str) -> Written:
+    """`driver` is the one that GDAL chose for the file. Other formats have nothing."""
     corners: list[list] = []
+    attributes, hides_polygons = Counter[str](), False
     try:
-        if suffix in _SUFFIXES:
+        if driver in ("GeoJSON", "GeoJSONSeq"):
             text, at = path.read_text(encoding="utf-8-sig", errors="replace"), 0
             while (gap := _BETWEEN.match(text, at)) and gap.end() < len(text):
                 member, at = json.JSONDecoder(strict=False).raw_decode(text, gap.end())
                 corners += _positions(path, member)
-        elif suffix == ".gpx":
+        elif driver == "GPX":
             root = _xml(path)
             corners = [_lon_lat(point) for name in _GPX_POINTS for point in _named(root, name)]
             if any(float(_text(each).strip() or 0) for each in _named(root, "Proximity") + _named(root, "proximity")):
                 raise UserError(f"{path}: a waypoint {HAS_RADIUS}")
-        elif suffix == ".kml":
+        elif driver in KML:
             root = _xml(path)
             if _named(root, "NetworkLink"):
                 raise UserError(f"{path}: it links to shapes in another file; save them all in one")
             for element in (each for mark in _named(root, "Placemark") for each in _named(mark, "coordinates")):
                 corners += [each.split(",")[:2] for each in re.sub(r"\s*,\s*", ",", _text(element)).split()]
-        return np.array(corners, float).reshape(len(corners), 2)
+            attributes.update(name for mark in _named(root, "Placemark") for name in _attributes(mark))
+            hidden = [each.parentNode for each in _named(root, "visibility") if _text(each).strip() in ("0", "false")]
+            hides_polygons = any(isinstance(each, Element) and _named(each, "Polygon") for each in hidden)
+        return Written(np.array(corners, float).reshape(len(corners), 2), attributes, hides_polygons)
     except (ValueError, ExpatError) as error:
         raise UserError(f"{path}: is malformed or cut short ({error})") from error
+
+
+def _attributes(mark: Element) -> set[str]:
+    data = _named(mark, "SimpleData") + _named(mark, "Data")
+    return {each.getAttribute("name") for each in data if "".join(map(_text, [each, *_named(each, "value")])).strip()}
 
 
 def _xml(path: Path) -> Document:

@@ -1,0 +1,54 @@
+"""Tells an earlier export, which a new one may replace, from a file that holds someone's own work."""
+
+import sqlite3
+from collections.abc import Iterable, Mapping, Sequence
+from contextlib import closing
+from pathlib import Path
+
+from icestake.errors import UserError
+
+GEOJSON_NAME = "icestake"
+_MARKS = {".gpx": 'creator="icestake"', ".geojson": f'"name": "{GEOJSON_NAME}"'}
+_OPTIONAL = {"fid", "geom", "lon", "lat", "longitude", "latitude"}  # columns that the format or the survey's CRS adds
+_HEAD_BYTES = 4096
+
+
+def description_of(columns: Iterable[str]) -> str:
+    """Of a GeoPackage's layer. It no longer fits once someone has added a column."""
+    return f"From icestake: {', '.join(_essential(columns))}"
+
+
+def refuse_others_work(path: Path, layers: Mapping[str, Sequence[str]]) -> None:
+    """`layers` has the columns of each that is to be written."""
+    if not (path.is_file() and path.stat().st_size):
+        return
+    with path.open("rb") as file:
+        head, suffix = file.read(_HEAD_BYTES).decode("utf-8-sig", "replace"), path.suffix.lower()
+    if suffix == ".gpkg":
+        if head.startswith("SQLite") and (others := ", ".join(map(repr, _other_layers(path, layers)))):
+            raise UserError(
+                f"{path} has layers or columns that icestake did not write ({others}); choose another --out"
+            )
+    elif suffix == ".csv":
+        if _essential(head.partition("\n")[0].strip().split(",")) != _essential(next(iter(layers.values()))):
+            raise UserError(f"{path} is another kind of table, and would be lost; remove it, or choose another --out")
+    elif _MARKS[suffix] not in head:
+        raise UserError(f"{path} was not written by icestake, and would be lost; remove it, or choose another --out")
+
+
+def _other_layers(path: Path, layers: Mapping[str, Sequence[str]]) -> list[str]:
+    """From the table of contents, since a vector reader does not list rasters."""
+    others = []
+    try:
+        with closing(sqlite3.connect(f"{path.resolve().as_uri()}?immutable=1", uri=True)) as file:
+            for name, description in file.execute("SELECT table_name, description FROM gpkg_contents").fetchall():
+                held = description_of(row[0] for row in file.execute("SELECT name FROM pragma_table_info(?)", [name]))
+                if held != description and not (name in layers and held == description_of(layers[name])):
+                    others.append(name)
+    except sqlite3.Error as error:
+        raise UserError(f"{path} is no sound GeoPackage ({error}); remove it, or choose another --out") from error
+    return others
+
+
+def _essential(columns: Iterable[str]) -> list[str]:
+    return [name for name in columns if name not in _OPTIONAL]

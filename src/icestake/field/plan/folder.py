@@ -1,0 +1,21 @@
+"""The files of a plan's folder, and when they may be replaced."""
+
+from collections.abc import Iterable
+from pathlib import Path
+
+from icestake.errors import UserError
+from icestake.field.plan.raster import variable_of
+from icestake.field.plan.terrain import ELEVATION_FILE, OUTLINE_FILE
+from icestake.files import identity
+from icestake.world.scenario import SCENARIO_FILE
+
+FILES = (SCENARIO_FILE, "stakes.csv", "plan.png", OUTLINE_FILE, ELEVATION_FILE)
+
+
+def refuse_to_replace(folder: Path, inputs: Iterable[Path], overwrite: bool) -> None:
+    given = {identity(path) or identity(variable_of(path)[0]) for path in inputs}
+    taken = [folder / name for name in FILES if (folder / name).exists()]
+    for path in (each for each in taken if identity(each) in given):
+        raise UserError(f"the plan would write over its own input, {path}; choose another folder")
+    if taken and not overwrite:
+        raise UserError(f"{taken[0]} exists; choose another folder, or pass --overwrite")

@@ -1,0 +1,53 @@
+import numpy as np
+import pyarrow as pa
+import pyogrio
+import pytest
+import shapely
+
+import icestake
+from icestake.errors import UserError
+from icestake.field.gis.formats import SUFFIXES, Layer, write_layers
+
+CRS, BOX = "EPSG:32632", (430_000, 5_150_000, 430_300, 5_150_200)
+
+
+def export(path, name="new"):
+    table = pa.table({"id": [name], "t_s": [0.0], "x": [1.0], "y": [2.0], "gps": [True]})
+    write_layers(path, [Layer("stakes", "Point", shapely.points([BOX[:2]]), table)], CRS, BOX)
+
+
+def draw(path, layer, **options):
+    shapes = np.array([shapely.box(*BOX).wkb], object)
+    pyogrio.raw.write(path, shapes, [], [], geometry_type="Polygon", crs=CRS, layer=layer, **options)
+
+
+@pytest.mark.parametrize("suffix", SUFFIXES)
+def test_an_export_replaces_an_earlier_one_through_a_link(tmp_path, suffix):
+    export(card := tmp_path / f"card{suffix}", "old-stake")
+    (link := tmp_path / f"link{suffix}").symlink_to(card)
+    export(link, "new-stake")
+    assert link.is_symlink() and b"new-stake" in card.read_bytes() and b"old-stake" not in card.read_bytes()
+
+
+def test_an_export_replaces_nobodys_own_work(tmp_path):
+    export(tmp_path / "added.gpkg")
+    draw(tmp_path / "added.gpkg", "boreholes")
+    draw(tmp_path / "namesake.gpkg", "stakes")
+    draw(tmp_path / "glacier.geojson", "glacier")
+    (tmp_path / "stakes.csv").write_text("id,x,y,gps,z,gateway\nS1,1,2,1,2500,1\n")
+    (tmp_path / "moulins.gpx").write_text('<gpx version="1.1" creator="eTrex"><wpt lat="46" lon="8"/></gpx>')
+    for path in sorted(tmp_path.iterdir()):
+        before = path.read_bytes()
+        with pytest.raises(UserError, match="choose another --out"):
+            export(path)
+        assert path.read_bytes() == before
+
+
+def test_a_plan_replaces_an_earlier_plan_but_not_its_input(tmp_path):
+    draw(outline := tmp_path / "outline.gpkg", "glacier")
+    plan, before = icestake.plan(outline, stakes=20, gps=5), outline.read_bytes()
+    with pytest.raises(UserError, match="its own input"):
+        plan.write(tmp_path)
+    assert outline.read_bytes() == before
+    assert plan.write(str(tmp_path / "plan")) == plan.write(tmp_path / "plan")
+    assert "up to 3 m a day; for faster ice, give --velocity" in plan.summary()
