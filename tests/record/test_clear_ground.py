@@ -40,7 +40,6 @@ def record(folder, shown, spent_bytes=0, rounds=ROUNDS, unusable=(), change=None
         ({"one": range(40)}, {"unusable": range(5, 5 + NEWS + 2)}, 1, "Broken: handhelds."),
         ({"one": range(39), "other": [39]}, {"unusable": range(5, 5 + NEWS + 1)}, 1, "Broken: handhelds."),
         ({"one": range(40)}, {"spent_bytes": 226}, 1, "Broken: handhelds."),
-        ({"one": range(40)}, {"rounds": 0}, 0, "Partly unchecked: handhelds."),
     ],
 )
 def test_each_handheld_must_be_safe_and_keep_its_budget(tmp_path, shown, options, code, last_line):
@@ -85,3 +84,9 @@ def test_check_prints_the_clear_share_of_the_central_map_and_of_each_handheld(tm
     text = run_check(record(tmp_path, {"one": range(10), "other": range(30)})).output
     assert re.search(r"clear share +1\.000 on the central map", text)
     assert "0.250 on handheld 'one', against 1.000" in text and "0.750 on handheld 'other'" in text
+
+
+@pytest.mark.parametrize("rounds", [0, ROUNDS - 10])
+def test_a_record_that_lacks_a_handhelds_rows_is_not_judged(tmp_path, rounds):
+    result = run_check(record(tmp_path, {"one": range(40)}, rounds=rounds))
+    assert result.exit_code == 2 and "handhelds/ lacks rows" in result.output

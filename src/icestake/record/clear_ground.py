@@ -9,10 +9,12 @@ from scipy.sparse import coo_array
 from scipy.sparse.csgraph import shortest_path
 from scipy.spatial import KDTree
 
-from icestake.record.handhelds import handheld_rows
+from icestake.record.handhelds import TABLE, handheld_rows, most_held_rounds
+from icestake.record.machines import UNKNOWN
 from icestake.record.promises.budget import WINDOW_S
 from icestake.record.run import Run
 from icestake.record.scores import Scores
+from icestake.world.guests import nearest_stake
 from icestake.world.settings import HandheldTable
 
 MOST_UNSAFE = 1e-3  # of the stake-rounds on a handheld's clear ground
@@ -82,6 +84,11 @@ class ClearGround:
             "safe": all(one["safe"] for one in each),
             "within_budget": all(one["within_budget"] for one in each),
             "unchecked": _unchecked(self._run, each),
+            "unjudged": [
+                f"{TABLE}/ lacks rows of handheld {team.id!r} that the run wrote; copy the folder again, whole"
+                for team, one in zip(self._run.scenario.handhelds, each, strict=True)
+                if one["rounds_missing"] > _unwritten_rounds(self._run, team.x, team.y)
+            ],
             "worst_unsafe_share": max(one["unsafe"] / max(one["stake_rounds"], 1) for one in each),
             "worst_unusable_share": max(one["unusable"] / max(one["stake_rounds"], 1) for one in each),
             "usable_outside_region_share": self._usable_outside / max(self._usable, 1),
@@ -125,6 +132,19 @@ def clear_shares(run: Run, central: Callable[[list[float]], Iterable[shapely.Geo
         if stakes
     ]
     return {"central": whole[0] / max(whole[1], 1), "times_s": times_s, "handhelds": handhelds}
+
+
+def _unwritten_rounds(run: Run, x: float, y: float) -> int:
+    """The most rounds for which a handheld there may have no row: its host did not run them, or still holds them."""
+    host = run.machines.of_stake[nearest_stake(run.scenario, x, y)]
+    held = 0 if run.complete else most_held_rounds(run.rounds)
+    if host != UNKNOWN and not run.machines.lives:
+        return held
+    unwritten = run.rounds
+    for life in (each for each in run.machines.lives if each.host == host):
+        stop = run.rounds_by(min(life.counted_s, run.rounds * run.round_s))
+        unwritten -= max(stop - run.rounds_begun(life.first_s) - life.skipped_rounds - 1, 0)  # it may end in a round
+    return held + max(unwritten, 0)
 
 
 def _unchecked(run: Run, each: list[dict[str, Any]]) -> list[str]:

@@ -41,6 +41,11 @@ def shape_of(chart: Chart, cells: np.ndarray) -> "shapely.MultiPolygon":
     return shapely.MultiPolygon([shapely.geometry.shape(polygon) for polygon, _ in found])
 
 
+def most_held_rounds(rounds: int) -> int:
+    """That a log keeps back before it writes a part."""
+    return max(_FLUSH_ROUNDS, rounds // 10)
+
+
 class HandheldLog:
     def __init__(
         self, run: Path, name: str, attempt: Callable[..., object] = operator.call, is_live: bool = False

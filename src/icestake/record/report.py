@@ -56,7 +56,8 @@ class Report:
 
     @property
     def unjudged(self) -> list[str]:
-        return [what for verdict in self.promises.values() for what in verdict.unjudged]
+        of_handhelds = self.handhelds["unjudged"] if self.handhelds else []
+        return [what for verdict in self.promises.values() for what in verdict.unjudged] + of_handhelds
 
     @property
     def keeps_promises(self) -> bool:

@@ -43,11 +43,16 @@ class Incident(NamedTuple):
         return self.fault.kind == "crash" and self.fault.disk != "keep"
 
 
+class FlatBatteries(Incident):
+    """A crash for good, which the record shows and nobody declared."""
+
+
 class Episode(NamedTuple):
     start_s: float
     end_s: float
     names: list[str]
     stakes: np.ndarray
+    is_flat_batteries: bool  # and nothing else
 
 
 @dataclass(frozen=True, eq=False)
@@ -117,13 +122,21 @@ class Run:
 
     @cached_property
     def episodes(self) -> list[Episode]:
+        """A flat battery does not prolong the episode of a fault. Those far from any fault make their own."""
+        faults = self._merged([each for each in self.incidents if not isinstance(each, FlatBatteries)])
+        flat = [each for each in self._merged(self.incidents) if each.is_flat_batteries]
+        return sorted(faults + flat, key=lambda episode: episode.start_s)
+
+    def _merged(self, incidents: Sequence[Incident]) -> list[Episode]:
         episodes: list[Episode] = []
-        for name, fault, stakes, _ in self.incidents:
+        for incident in incidents:
+            (name, fault, stakes, _), is_flat = incident, isinstance(incident, FlatBatteries)
             last_s = fault.start_s if fault.duration_s is None else fault.end_s
-            episode = Episode(fault.start_s, last_s, [name], stakes)
+            episode = Episode(fault.start_s, last_s, [name], stakes, is_flat)
             if episodes and fault.start_s - episodes[-1].end_s <= EPISODE_GAP_ROUNDS * self.round_s:
-                start_s, end_s, names, others = episodes.pop()
-                episode = Episode(start_s, max(end_s, last_s), [*names, name], np.union1d(others, stakes))
+                start_s, end_s, names, others, were_flat = episodes.pop()
+                both = np.union1d(others, stakes)
+                episode = Episode(start_s, max(end_s, last_s), [*names, name], both, were_flat and is_flat)
             episodes.append(episode)
         return episodes
 
@@ -224,4 +237,4 @@ def _flat_batteries(flat_s: np.ndarray, round_s: float) -> Iterator[Incident]:
     for index in np.unique(flat_s[flat] // round_s):
         stakes = flat[flat_s[flat] // round_s == index]
         fault = Fault.model_validate({"kind": "crash", "start_s": float(flat_s[stakes].min()), "select": {"all": True}})
-        yield Incident(f"the flat batteries of round {index + 1:.0f}", fault, stakes, False)
+        yield FlatBatteries(f"the flat batteries of round {index + 1:.0f}", fault, stakes, False)

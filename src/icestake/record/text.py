@@ -28,7 +28,7 @@ def _conclusion(report: Data) -> str:
         partly += ["handhelds"] * bool(handhelds["unchecked"])
     if broken:
         return f"Broken: {', '.join(broken)}."
-    if unjudged := [what for verdict in promises.values() for what in verdict["unjudged"]]:
+    if unjudged := [what for each in (*promises.values(), handhelds) if each for what in each["unjudged"]]:
         return f"Cannot judge: {'; '.join(unjudged)}."
     if not (partly or report["notes"]):
         return "All five promises hold."

@@ -335,3 +335,18 @@ def test_neither_a_false_clock_nor_a_lost_folder_that_turned_up_excuses_a_count(
     run = Planted(tmp_path, stakes=4, rounds=15, faults=[clock], declared=[wipe(5, [1], disk)])
     run.reading(1, 2, t_s, [1, 2]).traffic.pop()
     assert dict(durable(run).counts) == {"counted_twice": 1}
+
+
+@pytest.mark.parametrize(
+    ("beside", "exempt"),
+    [
+        (fault("loss", 1, 4, range(12), loss=0.01), 0),
+        (fault("silence", 1, 4, [3]), 0),
+        (fault("loss", 1, 4, range(12), loss=0.9), 1),
+    ],
+)
+def test_only_a_fault_that_cuts_off_a_whole_host_excuses_the_loss_of_a_rack(tmp_path, beside, exempt):
+    declared = [beside, fault("crash", 10, 2, range(4), disk="empty")]
+    run = Planted(tmp_path, stakes=12, rounds=24, machines=6, racks=list("aabbcc"), declared=declared)
+    verdict = durable(run.reading(0, 2, 90, []))
+    assert (verdict.counts["lost"], verdict.figures["exempt"]) == (not exempt, exempt)

@@ -78,6 +78,7 @@ def test_a_silent_stakes_estimate_is_carried_forward(tmp_path):
     "change",
     [
         lambda _, estimate: estimate._replace(x=math.nan),
+        lambda _, estimate: estimate._replace(age_s=-1.0),
         lambda _, estimate: estimate._replace(region=()),
         lambda _, estimate: estimate._replace(region=estimate.region * 9),
     ],

@@ -1,6 +1,9 @@
+import pyarrow as pa
 import pytest
 
+from icestake.record.check import check_runs
 from icestake.record.scars import scars_m, twin_faults
+from icestake.record.tables import SCHEMAS, write_part
 from tests.record.planted import Planted, breaches, disc, fault, only
 
 OUTAGE = fault("gps_outage", 11, 10, range(30))  # over when round 21 begins
@@ -86,3 +89,15 @@ def test_an_episode_in_the_cold_start_is_said_to_prove_little(tmp_path):
 def test_the_last_line_owns_to_an_unchecked_episode_beside_a_checked_one(tmp_path):
     report = Planted(tmp_path, rounds=92, faults=[OUTAGE, fault("gps_outage", 32, 1, [1])]).check()
     assert report.text().endswith("Partly unchecked: recovery.")
+
+
+@pytest.mark.parametrize("flat_rounds", [[75], [25, 33, 41]])
+def test_flat_batteries_excuse_only_their_own_stakes(tmp_path, flat_rounds):
+    settings = {"radio": {"outage_share": 0.0}, "power": {"battery_wh": 1.0}}
+    planted = Planted(tmp_path, rounds=80, faults=[OUTAGE], settings=settings)
+    (run,) = planted.write(only(LATER, range(40), lambda i, _: disc(i, radius_m=6.0)))
+    empty = dict.fromkeys(SCHEMAS["energy"].names, 1.0)
+    rows = [empty | {"t_s": 60.0 * number, "stake": f"s{39 - i}"} for i, number in enumerate(flat_rounds)]
+    (run / "energy").mkdir(exist_ok=True)
+    write_part(run / "energy" / "flat.parquet", pa.Table.from_pylist(rows, SCHEMAS["energy"]))
+    assert episodes(check_runs(run, central=False))[0]["status"] == "broken"

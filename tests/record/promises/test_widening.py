@@ -145,7 +145,8 @@ def test_a_frame_that_was_in_flight_when_a_restarted_stake_was_cut_off_is_eviden
     ]
 
 
-def test_slack_absorbs_growth_once(tmp_path):
+@pytest.mark.parametrize("faults", [[SILENCE], []])
+def test_slack_absorbs_growth_once(tmp_path, faults):
     def check(name, is_spent):
         def edit(number, i, estimate):
             if i != 5 or not 2 <= number <= 6:
@@ -155,7 +156,7 @@ def test_slack_absorbs_growth_once(tmp_path):
             return now if is_spent else now._replace(slack_m=1.0)
 
         (tmp_path / name).mkdir()
-        return Planted(tmp_path / name, stakes=8, faults=[SILENCE]).check(edit)
+        return Planted(tmp_path / name, stakes=8, faults=faults).check(edit)
 
     assert check("spent", True).holds
     assert breaches(check("kept", False))[0] == ("widening", "slack", 3, "s5")

@@ -27,7 +27,7 @@ from icestake.world.run_folder import CHECKPOINT_FOLDER, CHECKPOINT_MANIFEST
 LOG_FOLDER = "logs"
 _WRITTEN = (parts.FOLDER, *SCHEMAS, handhelds.TABLE, collected.FOLDER, "disks", "office", LOG_FOLDER)  # by workers
 _IN_CHECKPOINT = re.compile(r"\d{9}-\d{3,}\.pickle\.zst|manifest\.json|\.manifest\.json\.[0-9a-f]{12}")
-_PART = r"(\d{12}-)?sim-\d{3}(-[0-9a-f]{10}(-\d{6})?)?"
+_PART = r"(\d{12}-)?sim-\d{3}(-[0-9a-f]{10}(-\d{6})?|\.\d+)?"
 _OF_A_WORKER = re.compile(rf"{_PART}\.parquet|\.{_PART}\.tmp|sim-\d{{3}}(-[0-9a-f]{{10}}\.txt|\.log)")
 _LIBRARIES = "numpy", "numba", "scipy", "cloudpickle"  # whose objects or rounding are in a checkpoint
 

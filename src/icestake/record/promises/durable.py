@@ -13,7 +13,7 @@ import pyarrow.compute as pc
 from icestake.cores import forked_map
 from icestake.record.attendance import Attendance
 from icestake.record.machines import UNKNOWN
-from icestake.record.promises.racks import Racks
+from icestake.record.promises.racks import Racks, whole_hosts
 from icestake.record.promises.reach import Reach
 from icestake.record.promises.reading_rules import (
     ACK_ROUNDS,
@@ -300,8 +300,7 @@ def _double_losses(
     is_cut_off, is_unprotected = np.zeros((2, ends.shape[1]), bool)
     both = np.flatnonzero(lost.any(axis=0).all(axis=0))
     machine, rounds = run.machines.of_stake, [run.rounds_by(loss.fault.start_s) for loss in losses]
-    # A declared loss that spares no stake of a machine is the loss of that machine.
-    whole = [np.setdiff1d(machine, [UNKNOWN, *np.unique(np.delete(machine, loss.stakes))]) for loss in losses]
+    whole = [whole_hosts(run, loss) for loss in losses]
     for early, end in np.ndindex(len(losses), 2):
         struck = both[lost[early, end, both]]
         for late in range(early, len(losses)):

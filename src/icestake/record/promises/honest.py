@@ -25,11 +25,13 @@ def check_form(run: Run, rows: Estimates, verdict: Verdict) -> None:
     """An estimate that is not one, by the contract, cannot be honest."""
     numbers = rows.age_s + rows.x + rows.y + rows.vx + rows.vy + rows.growth_m_per_s + rows.slack_m
     bad = ~np.isfinite(numbers) | (rows.growth_m_per_s < 0) | (rows.lobes < 1) | (rows.lobes > MOST_ELLIPSES)
-    bad |= rows.slack_m < 0
+    bad |= (rows.slack_m < 0) | (rows.age_s < 0)
     _, _, a, b, _ = rows.ellipses.T
     bad[rows.owner[~np.isfinite(rows.ellipses @ np.ones(5)) | (a < 0) | (b < 0)]] = True
     for row in np.flatnonzero(bad)[: verdict.room("form", int(bad.sum()))]:
-        message = f"an estimate needs finite numbers, no negative size or growth, and 1 to {MOST_ELLIPSES} ellipses"
+        message = (
+            f"an estimate needs finite numbers, no negative size, age or growth, and 1 to {MOST_ELLIPSES} ellipses"
+        )
         verdict.name("form", run.round_of(rows.t_s[row]), run.ids[rows.stake[row]], message)
     sleep_s = rows.next_s - rows.t_s
     least_growth = LEAST_GROWTH * run.scenario.sheet.terrain.max_speed_m_per_day / DAY_S

@@ -4,10 +4,12 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from icestake.record.machines import Site
+from icestake.record.machines import UNKNOWN, Site
 from icestake.record.run import MOST_LAG_ROUNDS, Incident, Run
+from icestake.world.faults import Fault
 
 _CUTTING = ("crash", "pause", "silence", "loss", "partition")  # if declared, these may have been the hosts' network's
+_CUTTING_LOSS = 0.5  # under less, a host hears its keepers within its five beats
 
 
 class Racks:
@@ -35,8 +37,8 @@ class Racks:
         run = self._run
         # An acknowledgement bears its stake's time. It is released a little later, and later still on a late host.
         released_s = t_s + run.round_s + np.minimum(run.machines.lag_s[stakes], MOST_LAG_ROUNDS * run.round_s)
-        cuts = [each for each in run.incidents if each.declared and each.fault.acts_as in _CUTTING]
-        struck = [self._hosts_of(cut) for cut in cuts]
+        cuts = [each for each in run.incidents if each.declared and _may_cut(each.fault)]
+        struck = [set(whole_hosts(run, cut).tolist()) for cut in cuts]
         absent = []
         for cut in cuts:  # a host that crashes with others could reach them for as long as it ran
             is_own_crash = np.isin(stakes, cut.stakes) & (cut.fault.kind == "crash")
@@ -66,6 +68,16 @@ class Racks:
 
     def _hosts_of(self, incident: Incident) -> set[int]:
         return set(self._run.machines.of_stake[incident.stakes].tolist())
+
+
+def whole_hosts(run: Run, incident: Incident) -> np.ndarray:
+    """A declared fault that spares no stake of a host is that host's. One that spares any is not."""
+    hosts = run.machines.of_stake
+    return np.setdiff1d(hosts, [UNKNOWN, *np.unique(np.delete(hosts, incident.stakes))])
+
+
+def _may_cut(fault: Fault) -> bool:
+    return fault.acts_as in _CUTTING and (fault.acts_as != "loss" or (fault.loss or 0.0) >= _CUTTING_LOSS)
 
 
 def _counted(sites: Sequence[Site]) -> tuple[int, int]:

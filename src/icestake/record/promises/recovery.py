@@ -1,11 +1,12 @@
 """recovery: after each episode of faults the map returns to what it was."""
 
+from itertools import islice
 from typing import Any
 
 import numpy as np
 
 from icestake.record.promises.honest import LEAST_COVERAGE, LEAST_GROUP
-from icestake.record.run import Episode, Run
+from icestake.record.run import Episode, FlatBatteries, Run
 from icestake.record.scores import EPSILON, MAPPED_SHARE, STEADY_ROUNDS, Excerpt, Scores, first_steady
 from icestake.record.verdict import Verdict
 
@@ -15,6 +16,7 @@ AFTER_ROUNDS = 60
 COVERAGE_DROP = 0.03
 ERROR_RATIO, ERROR_SLACK_M = 1.1, 0.1
 REACH_RATIO = 1.25
+MOST_FLAT_SHARE = 0.1  # of the stakes may go flat after an episode, and the others are still judged
 
 
 class Recovery:
@@ -22,8 +24,7 @@ class Recovery:
 
     def __init__(self, run: Run) -> None:
         self._run = run
-        next_starts_s = [episode.start_s for episode in run.episodes[1:]] + [np.inf]
-        self._trials = [_Trial(run, *each) for each in zip(run.episodes, next_starts_s, strict=False)]
+        self._trials = [_Trial(run, episode, _calm_until_s(run, at)) for at, episode in enumerate(run.episodes)]
         self._reopenings = [_Reopening(run, episode) for episode in run.episodes]
 
     def see(self, first: int, scores: Scores) -> None:
@@ -116,14 +117,25 @@ class _Reopening:
             self._good = good[-STEADY_ROUNDS:]
 
 
+def _calm_until_s(run: Run, at: int) -> float:
+    """When the next episode starts. Flat batteries end the calm only once they have changed the survey."""
+    flat = 0
+    for later in islice(run.episodes, at + 1, None):
+        flat += len(later.stakes)
+        if not later.is_flat_batteries or flat > MOST_FLAT_SHARE * len(run.ids):
+            return later.start_s
+    return np.inf
+
+
 def _eligible(run: Run, episode: Episode) -> np.ndarray:
     """The stakes planted and on record before the episode, less those that an endless fault has struck by its end."""
     before_s = run.rounds_by(episode.start_s) * run.round_s
     eligible = run.recorded_from_s <= before_s - BEFORE_ROUNDS * run.round_s
     eligible &= run.scenario.stakes.planted_s <= before_s
-    for _, fault, stakes, _ in run.incidents:
-        if fault.duration_s is None and fault.start_s <= episode.end_s:
-            eligible[stakes] = False
+    for each in run.incidents:
+        until_s = episode.end_s + isinstance(each, FlatBatteries) * AFTER_ROUNDS * run.round_s
+        if each.fault.duration_s is None and each.fault.start_s <= until_s:
+            eligible[each.stakes] = False
     return np.flatnonzero(eligible)
 
 

@@ -76,11 +76,12 @@ class Widening:
         follows = quiet & ~wiped & np.isfinite(before_s)
         shrunk = follows & ~blank
         regained = np.zeros(len(rows), bool)
-        if shrunk.any():
-            now, last = rows.take(shrunk), earlier.take(np.searchsorted(earlier.stake, stake[shrunk]))
+        if (compared := shrunk | (counting & ~blank & (rows.slack_m > 0))).any():
+            now, last = rows.take(compared), earlier.take(np.searchsorted(earlier.stake, stake[compared]))
             last = last.carried(now.t_s)
-            regained[shrunk] = now.slack_m > last.slack_m + TOLERANCE_M
-            shrunk[shrunk] = ~contains(now, last)
+            regained[compared] = now.slack_m > last.slack_m + TOLERANCE_M
+            if (bound := shrunk[compared]).any():
+                shrunk[shrunk] = ~contains(now.take(bound), last.take(bound))
         slow = quiet & ~blank & ~(rows.growth_m_per_s >= self.least_growth * (1 - 1e-9))
 
         def report(clause: str, broken: np.ndarray, describe: Callable[[int], str]) -> None:
