@@ -23,8 +23,15 @@ Entry: stake-3, stake-4
 | stakes replanted on one to three links, after up to 100 rounds away, that are outside their regions 30 rounds later | 6 of 36 | none of 21, which include those 6 |
 | groups of 2 to 9, carried off in a pause of 8 to 100 rounds, that mislead 30 rounds after it | 7 of 12 | none of 7, which include 6 of those |
 
+That first form still failed on 2 of 15 stakes with batteries, and on 1 of 33 on mains:
+
+- On a battery the first range comes 10 to 17 rounds late. No links hold the stake by then, and only a held one opened a vote. With fewer than three live links, the last place that was held is now put on trial. A link's first reading counts however late it comes.
+- The misfit made both ends' beliefs vague, until the link fitted. Vagueness no longer clears a refuted place, and nor does the loss of its mode.
+- A vote that opened with the very first frame took its voters before the lull was noted.
+
 **Cost.** After a storm, a stake tries each peer that has not come back, up to seven times. A sound stake whose only live peer was moved closes too.
 
 **Left.** A stake on one link often gets no `moved` alarm, since its new region is wide enough to hold its old place.
+A group's 20 rounds count from when its stakes hear each other. One pair on batteries took 14 rounds for that after a pause, and so misled for 36.
 
 **Tests.** `tests/stake/integrity/test_time_out_of_contact.py`.

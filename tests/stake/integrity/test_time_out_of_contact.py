@@ -1,5 +1,6 @@
 """A pause or a silence does not make a stake forget the peers by which it would notice a move or a gap."""
 
+import numpy as np
 import pytest
 
 from icestake.stake.ports import address
@@ -61,3 +62,35 @@ def test_links_that_tear_meanwhile_are_cut_within_30_rounds(tmp_path, kind, roun
     report = judged(plot.scenario(tmp_path, back + 30, fault=faults), tmp_path / "run")
     cuts = [row for row in report.run.record.table("alarms").to_pylist() if row["kind"] == "cut"]
     assert cuts and all((row["stake"] in east["ids"]) != (row["about"] in east["ids"]) for row in cuts)
+
+
+def replanted_at_the_edges(folder, seed, silent_rounds, kind="silence", **settings):
+    """Three stakes go from the inside to beyond three edges. Returns the scores from their 30 rounds of grace on."""
+    plot, rng = Plot(6, 6, lambda z: 0.5 + 0 * z, receivers=6, seed=seed), np.random.default_rng(seed)
+    is_free = ~plot.gps & (abs(plot.places.real) < 100) & (abs(plot.places.imag) < 100)
+    faults, back = [], 35 + silent_rounds
+    for way in -1, 1j, 1:
+        along_m = (plot.places / way).real
+        edge, stake = rng.choice(np.flatnonzero(along_m > 100)), rng.choice(np.flatnonzero(is_free & (along_m < 0)))
+        by, is_free[stake] = plot.places[edge] + way * rng.uniform(68, 84) - plot.places[stake], False
+        if silent_rounds:
+            faults.append(plot.fault(kind, 35, silent_rounds, plot.select([stake])))
+        faults.append(plot.fault("move", back - 1, 0, plot.select([stake]), by_m=[by.real, by.imag]))
+    scenario = plot.scenario(folder, back + 60, fault=faults, radio={"outage_share": 0}, **settings)
+    scores = judged(scenario, folder / "run").scores
+    return scores.covered[back + 30 :], scores.usable[back + 30 :]
+
+
+def test_stakes_on_batteries_notice_too_though_their_new_links_come_late(tmp_path):
+    covered, _ = replanted_at_the_edges(tmp_path, 12, 45, power={"battery_wh": 100})
+    assert covered.all()
+
+
+def test_old_peers_vote_though_the_new_link_comes_with_the_very_first_frame(tmp_path):
+    covered, _ = replanted_at_the_edges(tmp_path, 34, 45, "pause")
+    assert covered.all()
+
+
+def test_the_old_range_list_of_a_stake_that_has_one_link_left_does_not_close_the_survey(tmp_path):
+    _, usable = replanted_at_the_edges(tmp_path, 5, 0)
+    assert usable[-1].mean() > 0.7

@@ -346,7 +346,8 @@ class LocalFrame:
     def _relist(self, now_s: float, overdue: bool) -> None:
         neighbours, listed = self._neighbours, self._listed
         ranges = {tag: range_m for tag, range_m in neighbours.range_list(now_s).items() if tag not in self._gone}
-        if len(ranges) < 2 or (not listed and self._awaits_links()):
+        fewest = 1 if self._mixed_until else 2  # one link places nobody, but its list ends that of a former place
+        if len(ranges) < fewest or (not listed and self._awaits_links()):
             return
         neighbours.links_changed = False
         most_m = neighbours.relist_m

@@ -6,6 +6,7 @@ by or to the same length. If it is this stake that has moved, it begins a new li
 """
 
 import math
+from collections.abc import Iterator
 from statistics import median
 from typing import NamedTuple
 
@@ -88,6 +89,7 @@ class DisplacementMonitor:
         self._jumped_s, self._jumped_m = -math.inf, 0.0  # ... at this time, and by so much
         self._unmet_m: dict[int, float] = {}  # an earlier life's former ranges, by address, until their peers are met
         self._seat: complex | None = None  # where the mesh had this stake when the vote opened
+        self._home: _Meeting | None = None  # the last place that its links held
         self._refuted_s = math.inf  # since when every live link has contradicted its place
         self._era = choice.era  # of the mesh that the meetings are in
         self._noise_m = WILD_SIGMAS * noise_m(model)
@@ -124,19 +126,32 @@ class DisplacementMonitor:
         self.alarm.meet(peer.address)
         if peer.link:
             self._frame.await_companions(peer)
-        if self._choice.held and peer not in self._strangers:
+        self._note_home()
+        if self._home and peer not in self._strangers and (self._choice.held or self._is_deserted()):
             self._open_vote(now_s)
-            mode, placed = self._choice.modes[0], self._neighbours.table[peer.slot, MODES] == 1 and peer.link
+            placed = self._neighbours.table[peer.slot, MODES] == 1 and peer.link
             was_at = complex(self._neighbours.clouds[peer.slot, 0, 0]) if placed else None
-            self._strangers[peer] = _Meeting(complex(mode.rows[NOW][0]), mode.width_m, was_at)
+            self._strangers[peer] = self._home._replace(was_at=was_at)
+
+    def _note_home(self) -> None:
+        if (place := self._mesh_place) is not None:
+            self._home = _Meeting(place, self._choice.modes[0].width_m, None)
+
+    def _is_deserted(self) -> bool:
+        """Whether too few of its links are live to hold a place. The last one that they held is then on trial."""
+        return sum(peer.link is not None for peer in self._live_peers()) < FOOTHOLDS
+
+    def _live_peers(self) -> Iterator[Peer]:
+        since_s = self._neighbours.heard_s - OVERDUE * self._neighbours.absent_s
+        return (peer for peer in self._neighbours.peers.values() if peer.heard_s > since_s)
 
     def hear(self, now_s: float, readings: list[Reading]) -> None:
         """The same for the results that the other ends have just had."""
         peers, since_s = self._neighbours.peers, now_s - FRESH_ROUNDS * self._model.round_s
 
         def is_news(reading: Reading, link: LinkRange | None) -> bool:
-            """A log's newest row may be older than any result."""
-            is_newest = self._model.replayed and link is not None and reading.t_s > link.t_s
+            """A log's newest row may be older than any result, and a sleeper may get a link's first one late."""
+            is_newest = self._model.replayed and reading.t_s > link.t_s if link else not self._model.replayed
             return reading.first_s >= (self._restarted_s or 0) and (is_newest or reading.first_s >= since_s)
 
         fresh = (each for each in readings if each.a in peers and is_news(each, peers[each.a].link))
@@ -166,6 +181,7 @@ class DisplacementMonitor:
             if (met := self._neighbours.peers[address]).link:
                 self._former_m[met] = self._unmet_m.pop(address)
         self._news.review()
+        self._note_home()
         table = self._neighbours.table
         outvoted = len(self._broken_m) < FOOTHOLDS <= len(self._acquaintances) - len(self._broken_m)
         blamed = self._broken_m.keys() - self._strangers.keys() if outvoted else ()  # a new life is heard once
@@ -180,22 +196,25 @@ class DisplacementMonitor:
 
     def is_refuted(self) -> bool:
         """Whether some live link contradicts the stake's place, and none bears it out. Call it after each step."""
-        neighbours, modes = self._neighbours, self._choice.modes
-        is_refuted = bool(modes) and self._refuted_s < math.inf  # silence clears nothing
-        since_s = neighbours.heard_s - OVERDUE * neighbours.absent_s
-        for peer in neighbours.peers.values() if modes else ():
+        neighbours = self._neighbours
+        places = [(complex(mode.rows[NOW][0]), mode.width_m) for mode in self._choice.modes]
+        if not places and self._home and self._is_deserted():  # its roads to the anchors are still from there
+            places = [self._home[:2]]
+        is_refuted = bool(places) and self._refuted_s < math.inf  # silence clears nothing
+        deviations = 0 if is_refuted else DEVIATIONS  # nor does the vagueness that the misfit gives both ends
+        for peer in self._live_peers() if places else ():
             row = neighbours.table[peer.slot]
-            if peer.heard_s > since_s and row[RANGE] and (row[MODES] or peer in self._misplaced):
-                misfits = (self._misfits(peer, complex(mode.rows[NOW][0]), mode.width_m) for mode in modes)
+            if row[RANGE] and (row[MODES] or peer in self._misplaced) and (deviations or row[MODES] <= 1):
+                misfits = (self._misfits(peer, place, width_m, deviations) for place, width_m in places)
                 if not (is_refuted := bool(row[MODES] <= 1) and all(misfits)):
                     break
         self._refuted_s = min(self._refuted_s, neighbours.heard_s) if is_refuted else math.inf
         return is_refuted
 
-    def _misfits(self, peer: Peer, home: complex, width_m: float) -> bool:
+    def _misfits(self, peer: Peer, home: complex, width_m: float, deviations: float = DEVIATIONS) -> bool:
         """Whether a link is too long or too short, by far, to join such a place to the peer's."""
         row, place = self._neighbours.table[peer.slot], self._neighbours.clouds[peer.slot, 0, 0]
-        allowed_m = STRANGER_MISS * self._model.range_m + DEVIATIONS * (row[WIDTH] + width_m)
+        allowed_m = STRANGER_MISS * self._model.range_m + deviations * (row[WIDTH] + width_m)
         return bool(abs(row[RANGE] - abs(place - home)) > allowed_m)
 
     def _is_silent(self, peer: Peer) -> bool:
@@ -215,12 +234,13 @@ class DisplacementMonitor:
         """Whether the stake has been moved. Call it at the start of a wake."""
         if self._era != self._choice.era:
             self._era, self._strangers, self._misplaced, self._seat = self._choice.era, {}, set(), None
+            self._home = None
         if self._neighbours.heard_s > self._refuted_s + OPEN_ROUNDS * self._model.round_s:  # no vote has settled it
             self._open_vote(self._neighbours.heard_s)
             return self._verdict(0)
         if not self._is_open:
             return None
-        self._dismiss_ousted()
+        self._review_voters()
         self._meet_strangers()
         if self._neighbours.round <= max(self._opened, self._broke, self._alerted) + OPEN_ROUNDS:
             return self._count_votes()
@@ -340,9 +360,13 @@ class DisplacementMonitor:
             self._carriers.clear()
             self._acquaintances = {peer for peer in self._neighbours.present(now_s) if peer.link}
 
-    def _dismiss_ousted(self) -> None:
-        """A crowd swaps its peers. One that lost its seat is no longer listened to, and its row is another's."""
+    def _review_voters(self) -> None:
+        """Peers from before a lull join a vote that opened as it ended.
+
+        A crowd swaps its peers. One that has lost its seat is no longer listened to, and its row is another's.
+        """
         peers = self._neighbours.peers
+        self._acquaintances.update(peer for peer in peers.values() if peer.awaited_s >= self._opened_s)
         for peer in [each for each in (*self._acquaintances, *self._strangers) if peers.get(each.address) is not each]:
             self._strangers.pop(peer, None)
             self._misplaced.discard(peer)
