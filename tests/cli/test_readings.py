@@ -54,7 +54,7 @@ def test_two_machines_give_one_file_with_exact_values_and_no_formulas(tmp_path):
     assert "2 of 4 stakes" in result.output
     assert "cannot be read" in result.stderr
     with (tmp_path / "out.csv").open(newline="", encoding="utf-8") as file:
-        assert list(csv.reader(file)) == [
+        assert [row[:-2] for row in csv.reader(file)] == [
             ["stake", "reading", "a", "b", "t_s", "range_m", "source", "count", "first_s", "last_s"],
             ["007", reading_id(measured), "007", IDS[1], "61", "45.67", "disk", "1", "61", "61"],
             ["-5", "'@tape", "'=1+1", "-5", "5", "0.30000000000000004", "disk", "1", "5", "5"],
@@ -74,7 +74,9 @@ def test_only_formulas_are_guarded_and_the_documented_rule_gives_every_id_back(t
 
 def test_a_run_with_no_disks_yet_gives_the_header(tmp_path):
     assert readings(new_run(tmp_path / "a"), "--out", tmp_path / "out.csv").exit_code == 0
-    assert (tmp_path / "out.csv").read_text() == "stake,reading,a,b,t_s,range_m,source,count,first_s,last_s\n"
+    assert (
+        tmp_path / "out.csv"
+    ).read_text() == "stake,reading,a,b,t_s,range_m,source,count,first_s,last_s,survey,check\n"
 
 
 @pytest.mark.parametrize(

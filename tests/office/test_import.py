@@ -7,66 +7,30 @@ from itertools import permutations
 from pathlib import Path
 from types import SimpleNamespace
 
-import numpy as np
 import pytest
 
 from icestake.engines.device import collection
 from icestake.engines.device.outlets import Outlets
 from icestake.field.survey import Survey
-from icestake.office.intake import TABLES
 from icestake.office.spool import Arrival, Label, Spool
 from icestake.office.tables import Tables
 from icestake.record.alarms import standing_alarms
 from icestake.record.reader import Record
-from icestake.stake.ports import DAY_S, Alarm, Ellipse, Estimate, Reading, address
-from icestake.stake.uplink.parcels import Report, code_of, pack_readings, pack_report
+from icestake.stake.ports import DAY_S, Alarm, Reading, address
+from icestake.stake.uplink.parcels import code_of
 from icestake.storage.csv_file import write_csv
 from icestake.storage.holdings import held_table
-from icestake.world.instruments import stake_configs
-from icestake.world.scenario import load_scenario
-from tests.office.surveys import X, Y, grid, icestake, rows_of
+from icestake.storage.lists import as_list
+from tests.office.desk import ESTIMATE, READINGS, A, B, Desk, parcel
+from tests.office.surveys import icestake, rows_of
 from tests.world import support
-
-A, B = address("s0"), address("s1")
-READINGS = [Reading(A, B, 600.0 + 50_000 * n, 44.0 + n / 4) for n in range(4)]
-ESTIMATE = Estimate(0, 0.0, X, Y, 0.0, 0.0, 1e-5, (Ellipse(X, Y, 2.0, 1.0, 0.0),))
-
-
-class Desk:
-    def __init__(self, root, **keys):
-        self.root, self.path = root, grid(root, 2, 2, [0], [0, 1], survey="ours", **keys)
-        self.told = stake_configs(load_scenario(self.path), np.arange(2))
-
-    def report(self, t_s, *alarms, is_boot=False):
-        return pack_report(Report(A, t_s, ESTIMATE, 0.1, list(alarms), is_boot), Label.of(self.told[0]).model)[0]
-
-    def gateway(self, name, row, received_s, *parcels, **changes):
-        spool = Spool(self.root / name, Label.of(replace(self.told[row], **changes)), 3600)
-        spool.append(received_s, [Arrival(received_s, parcel) for parcel in parcels])
-        return spool
-
-    def take(self, *sources, out="office"):
-        paths = (self.root / each for each in sources)
-        return icestake("import", *paths, "--scenario", self.path, "--out", self.root / out)
-
-    def rows(self, out="office"):
-        return {name: rows_of(self.root / out, name) for name in (*TABLES, "alarms")}
-
-
-@pytest.fixture
-def desk(tmp_path):
-    return Desk(tmp_path)
-
-
-def parcel(readings):
-    return next(pack_readings(readings, 200))
 
 
 def test_any_order_and_any_repeat_give_the_same_rows(desk):
     lost, cut = Alarm(B, "lost", True), Alarm(B, "cut", True)
     desk.gateway("west", 0, 200_000.0, parcel(READINGS[:3]), desk.report(1000, lost, cut))
     desk.gateway("east", 1, 190_000.0, parcel(READINGS[1:3]), desk.report(2000, cut, is_boot=True))
-    write_csv(held_table([("s1", READINGS)], {A: "s0", B: "s1"}), desk.root / "crew.csv")
+    write_csv(as_list(held_table([("s1", READINGS)], {A: "s0", B: "s1"}), desk.told[0].survey), desk.root / "crew.csv")
     assert desk.take("west", "east", "crew.csv").exit_code == 0
     assert [row["received_s"] for row in desk.rows()["acks"]] == [200_000, 190_000, 190_000, None]
     assert [each.kind for each in standing_alarms(Record(desk.root / "office"))] == ["cut"]
@@ -118,7 +82,9 @@ def test_an_office_that_has_lost_a_part_is_refused(desk):
 def test_ids_and_keys_that_a_crews_list_guards_come_back_as_they_were(tmp_path):
     path = support.write(tmp_path, [{"id": "=a"}, {"id": "NA", "x": 40}], {})
     ids = {address(name): name for name in ("=a", "NA")}
-    write_csv(held_table([("NA", [Reading(*ids, 60.0, 40.125, "+tape\u00e9")])], ids), tmp_path / "crew.csv")
+    write_csv(
+        as_list(held_table([("NA", [Reading(*ids, 60.0, 40.125, "+tape\u00e9")])], ids), ""), tmp_path / "crew.csv"
+    )
     assert icestake("import", tmp_path / "crew.csv", "--scenario", path, "--out", tmp_path / "office").exit_code == 0
     (row,) = rows_of(tmp_path / "office", "acks")
     assert (row["reading"], row["a"], row["b"], row["range_m"]) == ("+tape\u00e9", "=a", "NA", 40.125)
@@ -129,7 +95,9 @@ def test_a_disk_of_the_first_format_is_taken_whole_and_left_as_it_is(tmp_path):
     before = {each: each.read_bytes() for each in old.iterdir()}
     stakes = [{"id": f"{n // 3},{n % 3}", "x": n // 3 * 40, "y": n % 3 * 40} for n in range(9)]
     path = support.write(tmp_path, [each | {"id": f'"{each["id"]}"'} for each in stakes], {})
-    assert icestake("import", old, "--scenario", path, "--out", tmp_path / "office").exit_code == 0
+    command = "import", old, "--scenario", path, "--out", tmp_path / "office"
+    assert "names no survey" in icestake(*command).output and not rows_of(tmp_path / "office", "acks")
+    assert icestake(*command, "--of-this-survey", old).exit_code == 0
     expected = sorted(reading[3] for reading in json.loads(before[old / "contents.json"])["readings"])
     assert sorted(row["range_m"] for row in rows_of(tmp_path / "office", "acks")) == expected
     assert {each: each.read_bytes() for each in old.iterdir()} == before
@@ -155,7 +123,7 @@ def test_another_surveys_list_is_refused_though_its_stakes_have_the_same_ids(des
 
 @pytest.mark.parametrize(("survey", "taken"), [(None, len(READINGS)), ("last season's", 0)])
 def test_a_copy_of_a_stakes_readings_is_taken_only_by_its_own_survey(desk, monkeypatch, survey, taken):
-    monkeypatch.setattr(collection, "salvage", lambda _: (READINGS, None))
+    monkeypatch.setattr(collection, "read_fetched", lambda _: (READINGS, set(), None))
     config = SimpleNamespace(
         told=replace(desk.told[0], survey=survey or desk.told[0].survey), disk=desk.path, survey="ours"
     )
@@ -190,7 +158,8 @@ def test_a_report_from_the_future_is_never_taken(tmp_path, monkeypatch, received
 
 def test_a_stake_whose_time_is_put_back_sets_aside_what_it_had_dated_ahead(desk):
     """A crew may fetch it only after that date, when nothing else would show it to be wrong."""
-    outlets = Outlets(SimpleNamespace(told=desk.told[0], devices=SimpleNamespace(data=desk.root / "data", uplink=None)))
+    devices = SimpleNamespace(data=desk.root / "data", uplink=None)
+    outlets = Outlets(SimpleNamespace(told=desk.told[0], devices=devices, office_key=None))
     for t_s in 3 * DAY_S, 5000, 9000, 8900:
         outlets.take(t_s, SimpleNamespace(estimate=ESTIMATE, fill=None, alarms=[]), [])
     assert desk.take("data").exit_code == 0 and [row["t_s"] for row in desk.rows()["estimates"]] == [5000, 9000]

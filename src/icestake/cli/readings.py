@@ -13,9 +13,11 @@ from icestake.errors import IncompleteError
 def command(runs: tuple[Path, ...], out: Path) -> None:
     """Write every reading on the stakes' own disks, and every collected one, to a CSV file.
 
-    The columns are stake,reading,a,b,t_s,range_m,source,count,first_s,last_s. A reading has one row for each disk that
-    holds it (source disk), and one for each stake that it was collected from (source collected). The run may be
-    finished, killed or in progress. Give the folders of several machines together, and any old or restored ones too.
+    The columns are stake,reading,a,b,t_s,range_m,source,count,first_s,last_s,survey,check.
+
+    A reading has one row for each disk that holds it (source disk), and one for each stake that it was collected from
+    (source collected). The run may be finished, killed or in progress. Give the folders of several machines together,
+    and any old or restored ones too.
 
     A reading that is only in a host's log of acknowledgements has source log.
 
@@ -25,6 +27,7 @@ def command(runs: tuple[Path, ...], out: Path) -> None:
 
     from icestake.record.gathering import gather
     from icestake.storage.csv_file import count_lacking, keep_earlier, refuse_other_table, write_csv
+    from icestake.storage.lists import as_list
     from icestake.world.run_folder import refuse_own_file
 
     refuse_own_file(out, runs)
@@ -35,7 +38,7 @@ def command(runs: tuple[Path, ...], out: Path) -> None:
     tables = [rows.add_column(at, "source", pa.repeat(name, len(rows))) for name, rows in sources.items()]
     for note in found.notes:
         click.echo(note, err=True)
-    table = pa.concat_tables(tables)
+    table = as_list(pa.concat_tables(tables), found.survey)
     if (found.doubts or count_lacking(out, table)) and (earlier := keep_earlier(out)):
         click.echo(f"The file that was there is now {earlier}.", err=True)
     write_csv(table, out)

@@ -53,7 +53,7 @@ class Backhaul:
                 open_office(self._office, self._scenario)
             with adding(self._office) as tables:
                 for name, rows in intake.tables().items():
-                    tables.add(name, rows)
+                    tables.add(name, rows, keeps_namesakes=True)
 
     def close(self) -> None:
         self._take_in()

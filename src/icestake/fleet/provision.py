@@ -27,12 +27,13 @@ from icestake.field.ground import Ground
 from icestake.field.handheld_map import blank_map
 from icestake.field.plan.terrain import read_terrain
 from icestake.files import write_whole
+from icestake.office.authority import KEY_FILE
 from icestake.storage.csv_file import write_csv
 from icestake.storage.sqlite import disk_path
 from icestake.world.scenario import SCENARIO_FILE, Scenario, load_scenario
 
 STAKE_FILE, HANDHELD_FILE, GROUND_FILE = "stake.toml", "handheld.toml", "ground.json"
-MANIFEST_FILE, WAYPOINTS_FILE, KEY_FILE = "manifest.csv", "planting.gpx", "office.key"
+MANIFEST_FILE, WAYPOINTS_FILE = "manifest.csv", "planting.gpx"
 PROVISIONED = b"# The scenario of a provisioned fleet. Its stakes' files hold the fleet's keys too.\n"
 _LONGEST_NAME_BYTES = 200
 _OWN_SUFFIXES = (".toml", ".json", ".csv", ".gpx", ".key", ".notice")

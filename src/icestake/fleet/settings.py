@@ -18,7 +18,8 @@ from icestake.engines.device.notice import MOST_BYTES, NONE, RELEASE, SUFFIX, Ch
 from icestake.engines.device.refill import means_for
 from icestake.errors import UserError
 from icestake.files import listed, write_whole
-from icestake.fleet.provision import KEY_FILE, PROVISIONED, STAKE_FILE
+from icestake.fleet.provision import PROVISIONED, STAKE_FILE
+from icestake.office.authority import KEY_FILE
 from icestake.stake.ports import StakeConfig
 from icestake.stake.radio import air
 from icestake.stake.radio.budget import POOR_BYTES_PER_ROUND

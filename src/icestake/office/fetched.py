@@ -1,28 +1,23 @@
 """The readings in what crews bring back: a stake's disk, or a list from `icestake stake --collect`."""
 
 import json
-import math
 import re
-from collections.abc import Container
+from collections.abc import Container, Iterable
+from contextlib import suppress
 from datetime import datetime
 from pathlib import Path
 from typing import Any
 
-import pyarrow as pa
-from pyarrow import csv
-
 from icestake.errors import UserError
 from icestake.stake.ledger.disk import DERIVED_ID, reading_id
 from icestake.stake.ports import Reading, address
-from icestake.storage.holdings import HELD
-from icestake.storage.salvage import salvage
-from icestake.storage.sqlite import SURVEY_SLOT, read_slot
+from icestake.storage.fetched_disk import read_fetched
+from icestake.storage.lists import read_list
 from icestake.world.scenario import Scenario
 from icestake.world.settings import designation_of
 
-_GUARD = re.compile(r"^'(?='*\s*[=@+-])")  # see `write_csv`
 _ADDRESS = re.compile(r"[0-9a-f]{12}")
-_LISTED = HELD.append(pa.field("survey", pa.string()))
+_MEASURED = re.compile(rf"({DERIVED_ID.pattern})(@[0-9.e+-]+)?")  # see `name_apart`
 
 
 def refuse_other_survey(path: Path, theirs: str, scenario: Scenario) -> None:
@@ -30,63 +25,61 @@ def refuse_other_survey(path: Path, theirs: str, scenario: Scenario) -> None:
         raise UserError(f"{path} is of the survey {theirs!r}, not {scenario.designation!r} (survey, start and crs)")
 
 
-def survey_of_disk(path: Path, name_now: str | None) -> str | None:
-    """None if it does not say. A disk from before surveys had names may be of a survey that has one now."""
-    if not (mark := read_slot(path, SURVEY_SLOT)):
-        return None
-    start, crs, *name = json.loads(mark)
-    return designation_of(name[0] if name else name_now, datetime.fromisoformat(start), crs)
+def surveys_of(marks: Iterable[bytes], name_now: str | None) -> list[str]:
+    """Of a disk's sound marks. One from before surveys had names may be of a survey that has one now."""
+    surveys = []
+    for mark in sorted(marks, key=len, reverse=True):
+        with suppress(ValueError, TypeError, RuntimeError):
+            start, crs, *name = json.loads(mark)
+            surveys.append(designation_of(name[0] if name else name_now, datetime.fromisoformat(start), crs))
+    return surveys
 
 
-def read_stake_disk(path: Path, scenario: Scenario, problems: list[str]) -> list[Reading]:
-    """Of any format."""
-    if theirs := survey_of_disk(path, scenario.survey):
+def read_stake_disk(path: Path, scenario: Scenario, is_ours: bool, problems: list[str]) -> list[Reading]:
+    """Of any format. `is_ours` is the user's word, which counts if the disk names no survey."""
+    readings, marks, problem = read_fetched(path)
+    for theirs in (surveys := surveys_of(marks, scenario.survey)):
         refuse_other_survey(path, theirs, scenario)
-    readings, problem = salvage(path)
+    if not (surveys or readings):
+        raise UserError(f"{path} gives no readings and no survey ({problem or 'was its -wal file left behind?'})")
+    if not (surveys or is_ours):
+        raise _unnamed(path, f" that can be read ({problem})" if problem else "")
     if problem:
         problems.append(f"{path} cannot be read whole ({problem}); its {len(readings):,} sound readings were taken")
     return readings
 
 
-def read_crew_list(path: Path, scenario: Scenario, problems: list[str]) -> list[Reading]:
-    """A list of release 0.8.0 names no survey. A measured reading's id must agree with its ends and its time."""
-    unsound: list[object] = []
-    content = path.read_bytes()
-
-    def pass_over(row: object) -> str:
-        unsound.append(row)
-        return "skip"
-
-    parsing = csv.ParseOptions(newlines_in_values=True, invalid_row_handler=pass_over)
-    columns = csv.ConvertOptions(column_types=_LISTED)
-    whole = content[: content.rfind(b"\n") + 1]
-    try:
-        table = csv.read_csv(pa.BufferReader(whole), parse_options=parsing, convert_options=columns)
-        rows = table.select(HELD.names).to_pylist()
-    except (pa.ArrowInvalid, KeyError, UnicodeDecodeError) as error:
-        raise UserError(
-            f"{path} is no list of readings as icestake writes them ({error}). Give the file that the stake wrote, "
-            f"which has commas, plain numbers and the header {','.join(HELD.names)}"
-        ) from error
-    ours = rows
-    if rows and "survey" in table.column_names:
-        surveys = [_GUARD.sub("", each) for each in table["survey"].to_pylist()]
-        if not (ours := [row for row, survey in zip(rows, surveys, strict=True) if survey == scenario.designation]):
-            refuse_other_survey(path, surveys[0], scenario)
+def read_crew_list(path: Path, scenario: Scenario, is_ours: bool, problems: list[str]) -> list[Reading]:
+    """Likewise. A measured reading's id must agree with its ends and its time."""
+    rows, unsound, is_whole = read_list(path)
+    if rows and "survey" not in rows[0] and not is_ours:
+        raise _unnamed(path)
+    ours = [row for row in rows if row.get("survey", scenario.designation) == scenario.designation]
+    if rows and not ours:
+        refuse_other_survey(path, rows[0]["survey"], scenario)
+    if count := len(rows) - len(ours):
+        problems.append(f"{path} has {count:,} rows of another survey; the others were taken")
     readings = [reading for row in ours if (reading := _reading(row, scenario.stakes.index))]
-    if count := len(unsound) + len(rows) - len(readings) + (whole != content):
-        problems.append(f"{path} has {count:,} rows that are cut short, damaged or edited; the others were taken")
+    if count := unsound + len(ours) - len(readings):
+        problems.append(
+            f"{path} has {count:,} rows that are cut short, damaged or edited, as when a spreadsheet rounds their "
+            "numbers; the others were taken"
+        )
+    elif not is_whole:
+        problems.append(f"{path} lacks some of the rows that it was written with; the others were taken")
     return readings
 
 
+def _unnamed(path: Path, why: str = "") -> UserError:
+    return UserError(f"{path} names no survey{why}. If it is of this one, give it or its folder as --of-this-survey")
+
+
 def _reading(row: dict[str, Any], ids: Container[str]) -> Reading | None:
-    if not all(isinstance(value, str) or (value is not None and math.isfinite(value)) for value in row.values()):
-        return None
-    name, a, b = (_GUARD.sub("", row[column]) for column in ("reading", "a", "b"))
-    t_s, key = row["t_s"], "" if DERIVED_ID.fullmatch(name) else name
-    span_s = t_s - row["first_s"], row["last_s"] - t_s
-    reading = Reading(_address_of(a, ids), _address_of(b, ids), t_s, row["range_m"], key, row["count"], *span_s)
-    return reading if reading_id(reading) == name and min(span_s) >= 0 else None
+    name, key = (measured[1], "") if (measured := _MEASURED.fullmatch(row["reading"])) else (row["reading"],) * 2
+    t_s, count = row["t_s"], int(row["count"])
+    ends, span_s = (_address_of(row["a"], ids), _address_of(row["b"], ids)), (t_s - row["first_s"], row["last_s"] - t_s)
+    reading = Reading(*ends, t_s, row["range_m"], key, count, *span_s)
+    return reading if reading_id(reading) == name and min(span_s) >= 0 and 1 <= count == row["count"] else None
 
 
 def _address_of(end: str, ids: Container[str]) -> int:

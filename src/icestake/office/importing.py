@@ -3,29 +3,34 @@
 import hashlib
 import json
 import math
-import os
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
+import pyarrow as pa
+import pyarrow.compute as pc
 from tqdm import tqdm
 
 from icestake.errors import UserError, noted_in
-from icestake.files import write_whole
+from icestake.files import listed, readable_bytes, write_whole
 from icestake.office import spool
+from icestake.office.authority import KEY_FILE, Authority, NotTheOfficeError
 from icestake.office.fetched import read_crew_list, read_stake_disk, refuse_other_survey
 from icestake.office.folder import adding, locked, open_office
 from icestake.office.intake import TABLES, Intake
-from icestake.office.tables import read_parts
-from icestake.record.office_parts import Count, as_text, is_office, parsed, read_counts, refuse_lost_parts, shortfalls
-from icestake.storage.salvage import named_owner
-from icestake.world.run_folder import RUN_FILE, load_run_scenario, read_run
+from icestake.office.sources import Kind, find_sources
+from icestake.office.tables import read_part
+from icestake.record.office_parts import Count, as_text, parsed, read_counts, shortfalls
+from icestake.stake.ledger.disk import reading_id
+from icestake.stake.ports import Reading
+from icestake.world.run_folder import load_run_scenario, read_run
 from icestake.world.scenario import Scenario
 
 _DONE_FILE = "imported.json"  # the digests of the files of parcels that are in the folder, and its counts then
 _MISDATED_FILE = "misdated.txt"
+_WARNINGS_FILE = "problems.txt"  # in a gateway's folder
 _BATCH_ROWS = 200_000
 
 
@@ -33,74 +38,60 @@ class Imported(NamedTuple):
     files: int  # that were read; unchanged ones are passed over
     receipts: int
     problems: list[str]  # what could not be taken, by name. All the rest was
+    notes: list[str]  # what else the user must know
 
 
-def import_sources(sources: Sequence[Path], scenario: Scenario, out: Path) -> Imported:
-    """A source is never changed, but for the receipts that are left beside a gateway's files."""
+def import_sources(
+    sources: Sequence[Path], scenario: Scenario, out: Path, ours: Sequence[Path] = (), takes_over: bool = False
+) -> Imported:
+    """A source is never changed, but for the receipts that are left beside a gateway's files.
+
+    `ours` are sources too. What names no survey is taken only from those.
+    """
     problems: list[str] = []
-    paths = [path for source in sources for path in _found_in(source, out, problems)]
+    found = find_sources([*sources, *ours], out, problems)
     open_office(out, scenario)
-    work = _Import(scenario, out, problems)
-    for path in tqdm(paths, unit="file", disable=None, leave=False):
+    work = _Import(scenario, out, problems, {path.resolve() for _, path in find_sources(ours, out, [])}, takes_over)
+    for kind, path in tqdm(found, unit="file", disable=None, leave=False):
         with noted_in(problems):
-            work.read(path)
+            work.read(kind, path)
         if len(work.intake) >= _BATCH_ROWS:
             work.commit()
     work.commit()
-    problems += dict.fromkeys(shortfalls(out, read_counts(out)).values())
-    return Imported(work.files, work.receipts, problems)
-
-
-def _found_in(source: Path, out: Path, problems: list[str]) -> list[Path]:
-    if not source.exists():
-        raise UserError(f"there is no {source}")
-    if source.is_dir():
-        return list(_walk(source, out, problems))
-    if not _is_source(source):
-        raise UserError(f"{source} is not a file of parcels, a stake's disk or a CSV list of readings")
-    return [source]
-
-
-def _walk(source: Path, out: Path, problems: list[str]) -> Iterator[Path]:
-    def note(error: OSError) -> None:
-        problems.append(f"{error.filename} cannot be read: {error.strerror}")
-
-    for top, folders, names in os.walk(source, onerror=note):
-        folders[:] = [] if RUN_FILE in names else sorted(name for name in folders if not name.startswith("."))
-        if RUN_FILE not in names:
-            yield from filter(_is_source, (Path(top, name) for name in sorted(names) if not name.startswith(".")))
-        elif not (out.exists() and out.samefile(top)):
-            yield Path(top)
-
-
-def _is_source(path: Path) -> bool:
-    return path.suffix.lower() in (spool.SUFFIX, ".csv") or named_owner(path) is not None
+    problems += shortfalls(out, work.counts).values()
+    return Imported(work.files, work.receipts, list(dict.fromkeys(problems)), list(work.notes))
 
 
 class _Import:
-    def __init__(self, scenario: Scenario, out: Path, problems: list[str]) -> None:
-        self._scenario, self._out, self._problems = scenario, out, problems
+    def __init__(self, scenario: Scenario, out: Path, problems: list[str], ours: set[Path], takes_over: bool) -> None:
+        self._scenario, self._out, self._problems, self._ours = scenario, out, problems, ours
         self._ids = dict(zip(scenario.addresses.tolist(), scenario.stakes.ids, strict=True))
         self.intake, self.files, self.receipts = Intake(self._ids, _misdated(out)), 0, 0
-        self._done, self._counts = _done(out)
+        self.notes: dict[str, None] = {}
+        self._done, self.counts = _done(out)
+        fleet = Path(scenario.name).resolve().parent
+        self._authority, self._has_key = Authority(fleet, out, takes_over), (fleet / KEY_FILE).exists()
         self._is_real = False
-        self._due: dict[Path, list[bytes]] = {}  # receipts
+        self._due: dict[Path, tuple[int, bytes]] = {}  # receipts: their count and their text
+        self._givers: list[tuple[Path, list[Reading]]] = []  # of the intake's readings
 
-    def read(self, path: Path) -> None:
+    def read(self, kind: Kind, path: Path) -> None:
         """Takes all that is sound of it, and then raises `UserError` if there was more."""
         intake = self.intake
         intake.strangers, intake.unreadable, misdated = set(), 0, len(intake.misdated)
+        first = len(intake.readings)
         try:
-            if path.is_dir():
+            if kind == Kind.OFFICE:
                 self._read_office(path)
-            elif path.suffix.lower() == spool.SUFFIX:
+            elif kind == Kind.PARCELS:
                 self._read_parcels(path)
             else:
-                read = read_crew_list if path.suffix.lower() == ".csv" else read_stake_disk
-                intake.add_readings(read(path, self._scenario, self._problems))
+                read = read_crew_list if kind == Kind.LIST else read_stake_disk
+                intake.add_readings(read(path, self._scenario, path.resolve() in self._ours, self._problems))
                 self.files += 1
         except OSError as error:
             raise UserError(f"{path} cannot be read: {error.strerror}") from error
+        self._givers.append((path, intake.readings[first:]))
         if intake.unreadable:
             self._problems.append(f"{path} is damaged in {intake.unreadable:,} lines; the others were taken")
         if count := len(intake.misdated) - misdated:
@@ -118,25 +109,40 @@ class _Import:
         """Rows first, receipts after: a kill in between only has the same parcels read again."""
         if self._is_real and not read_run(self._out)["is_real"]:
             open_office(self._out, self._scenario, is_real=True)
-        with adding(self._out, self._counts) as tables:
+        with adding(self._out, self.counts) as tables:
             for name, rows in self.intake.tables().items():
                 tables.add(name, rows)
-        self._counts = tables.counts
+        self.counts = tables.counts
+        differing = {(row["reading"], row["range_m"], row["count"], row["last_s"]) for row in tables.conflicts}
+        for path, readings in self._givers if differing else ():
+            given = {(reading_id(each), each.range_m, each.count, each.last_s) for each in readings}
+            self._name_conflicts(path, [name for name, *_ in given & differing])
         with locked(self._out):
             if not self.intake.misdated <= (known := _misdated(self._out)):
                 write_whole(self._out / _MISDATED_FILE, "\n".join(sorted(known | self.intake.misdated)).encode())
-            done = {"files": sorted(self._done), "counts": as_text(self._counts), "misdated": len(self.intake.misdated)}
+            done = {"files": sorted(self._done), "counts": as_text(self.counts), "misdated": len(self.intake.misdated)}
             write_whole(self._out / _DONE_FILE, json.dumps(done).encode())
-        for path, codes in self._due.items():
+        for path, (count, text) in self._due.items():
             try:
-                spool.write_receipts(path, codes)
-                self.receipts += len(codes)
+                spool.write_receipts(path, text)
+                self.receipts += count
             except OSError as error:
                 self._problems.append(f"{path} was taken, but its receipts cannot be written: {error.strerror}")
-        self.intake, self._due = Intake(self._ids, self.intake.misdated), {}
+        self.intake, self._due, self._givers = Intake(self._ids, self.intake.misdated), {}, []
+
+    def _name_conflicts(self, path: Path, ids: list[str]) -> None:
+        if ids:
+            self._problems.append(
+                f"{path} gives {len(ids):,} readings otherwise than the office has them, such as {min(ids)!r}. "
+                f"The office's stand, and these are kept in {self._out / 'conflicts'}"
+            )
 
     def _read_parcels(self, path: Path) -> None:
-        content, receipts = path.read_bytes(), spool.receipts_of(path)
+        content, receipts = readable_bytes(path), spool.receipts_of(path)
+        if (warnings := path.with_name(_WARNINGS_FILE)).is_file():
+            self.notes |= dict.fromkeys(
+                f"{warnings}: {line}" for line in warnings.read_text("utf-8", "replace").splitlines()
+            )
         if _digest(content, receipts.read_bytes() if receipts.is_file() else b"") in self._done:
             return
         label, arrivals, self.intake.unreadable = spool.read_spool(path, content)
@@ -146,28 +152,39 @@ class _Import:
         start = self._scenario.start
         latest_s = (time.time() - start.timestamp() + spool.MOST_AHEAD_S) * label.speedup if start else math.inf
         codes, self._is_real = self.intake.add_parcels(label, arrivals, latest_s), True
-        if is_gateway := any(each.received_s is not None for each in arrivals):
-            self._due[path] = codes
-        if not (self.intake.strangers or self.intake.unreadable):
-            self._done.add(_digest(content, spool.receipts_text(codes) if is_gateway else b""))
+        text = b""
+        try:
+            if any(each.received_s is not None for each in arrivals):
+                key = self._authority.key_for(label.office_key) if label.office_key or self._has_key else None
+                text = spool.receipts_text(codes, key if label.office_key else None)
+                self._due[path] = len(codes), text
+            if not (self.intake.strangers or self.intake.unreadable):
+                self._done.add(_digest(content, text))
+        except NotTheOfficeError as why:
+            self.notes[f"{self._out} gives no receipts, so the stakes keep their readings: {why}."] = None
         self.files += 1
 
     def _read_office(self, path: Path) -> None:
-        if not is_office(path):
-            raise UserError(f"{path} is a simulated run. What its gateways sent up is in {path / 'office'}")
         refuse_other_survey(path, load_run_scenario(path).designation, self._scenario)
         self._is_real |= read_run(path)["is_real"]
-        for name in TABLES:
-            for rows in read_parts(path, name):
-                named = {
-                    each for end in {"stake", "about", "b"} & {*rows.column_names} for each in rows[end].to_pylist()
-                }
-                if strangers := named - self._scenario.stakes.index.keys() - {None}:
-                    raise UserError(f"{path} names the stake {min(strangers)!r}, which {self._scenario.name} lacks")
-                with adding(self._out) as tables:
-                    tables.add(name, rows)
-                self.files += 1
-        refuse_lost_parts(path)
+        self._problems += shortfalls(path, read_counts(path, self._problems)).values()
+        with adding(self._out, self.counts) as tables:
+            for name in TABLES:
+                for part in listed(path / name, "*.parquet"):
+                    with noted_in(self._problems):
+                        if not part.name.startswith("renewed"):
+                            tables.add(name, self._without_strangers(path, read_part(part, name)))
+                            self.files += 1
+        self.counts = tables.counts
+        self._name_conflicts(path, [row["reading"] for row in tables.conflicts])
+
+    def _without_strangers(self, path: Path, rows: pa.Table) -> pa.Table:
+        """The rows of `news` stay, since they tell what is lacking."""
+        for end in {"stake", "about", "a", "b"} & {*rows.column_names} if "is_first" not in rows.column_names else ():
+            if strangers := {*rows[end].unique().to_pylist()} - self._scenario.stakes.index.keys():
+                self._problems.append(f"{path} names the stake {min(strangers)!r}, which {self._scenario.name} lacks")
+                rows = rows.filter(~pc.field(end).isin(strangers))
+        return rows
 
 
 def _done(out: Path) -> tuple[set[str], set[Count]]:

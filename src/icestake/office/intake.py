@@ -45,13 +45,13 @@ class Intake:
         self._ids = ids
         self.misdated = set(misdated)  # codes of reports that came before their date. They would pass for news after it
         self._rows: dict[str, list[dict[str, Any]]] = defaultdict(list)
-        self._readings: list[Reading] = []
+        self.readings: list[Reading] = []
         self._readings_s: list[float | None] = []
         self.strangers: set[int] = set()  # stakes that the scenario lacks. Nothing that names one is taken
         self.unreadable = 0  # parcels
 
     def __len__(self) -> int:
-        return len(self._readings) + sum(map(len, self._rows.values()))
+        return len(self.readings) + sum(map(len, self._rows.values()))
 
     def add_parcels(self, label: Label, arrivals: Iterable[Arrival], latest_s: float = math.inf) -> list[bytes]:
         """Returns the receipts that are due once these rows are synced. No sound clock has passed `latest_s`."""
@@ -69,15 +69,15 @@ class Intake:
     def add_readings(self, readings: list[Reading], received_s: float | None = None) -> bool:
         """Whether all were taken."""
         known = [each for each in readings if self._knows(each.a, each.b)]
-        self._readings += known
+        self.readings += known
         self._readings_s += [received_s] * len(known)
         return len(known) == len(readings)
 
     def tables(self) -> dict[str, pa.Table]:
         """In the order in which to write them: a reader must not find estimates ahead of their time's hazards."""
         tables = {name: pa.Table.from_pylist(self._rows[name], schema) for name, schema in TABLES.items()}
-        if self._readings:
-            held = held_table([(self._ids[each.a], [each]) for each in self._readings], self._ids)
+        if self.readings:
+            held = held_table([(self._ids[each.a], [each]) for each in self.readings], self._ids)
             received_s = pa.array(self._readings_s, pa.float64())
             tables["collected"] = held.append_column("collected_s", received_s)
         return tables

@@ -1,25 +1,33 @@
 """Parcels in files: what a gateway leaves for the office, and a stake's own history. A real stake loads this module.
 
 A file is lines of text, each with its checksum: a label, then a parcel a line. Files only grow, so any program can copy
-them at any time, and an unfinished last line is no damage.
+them at any time, and an unfinished last line is no damage. The label is repeated, so that it outlasts a bad block.
 """
 
 import json
 import math
 import os
+import re
 import zlib
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+
 from icestake.errors import UserError
-from icestake.files import make_folder, sync_folder, write_whole
+from icestake.files import make_folder, write_whole
 from icestake.stake.model import Model, model_of
 from icestake.stake.ports import DataSheet, StakeConfig, TerrainSheet, address
 
-VERSION = 1
-SUFFIX, RECEIPTS_FOLDER = ".parcels", "receipts"
+VERSION = 2
+SUFFIX, MISDATED, RECEIPTS_FOLDER = ".parcels", ".misdated", "receipts"
+PARCEL_LINE = re.compile(rb'\[[-+.\w]+,"[0-9a-f]*"\] [0-9a-f]{8}')
+_BEGUN_LINE = re.compile(rb'(\[[-+.\w]*(,("[0-9a-f]*("(\]( [0-9a-f]{0,8})?)?)?)?)?|\{[ -~]*)?')
+_BLOCK_BYTES = 4096
 MOST_AHEAD_S = 600.0  # no sound clock is this far ahead of another
 _WATCHED_FILES = 48  # relays have forgotten the way back for older parcels
 
@@ -33,6 +41,7 @@ class Label(NamedTuple):
     max_speed_m_per_day: float
     speedup: float = 1.0  # of a rehearsal, whose time runs ahead of the wall clock
     version: int = VERSION
+    office_key: str | None = None  # public. With one, the stake believes only receipts that it verifies
 
     @classmethod
     def of(cls, told: StakeConfig) -> "Label":
@@ -56,23 +65,26 @@ class Spool:
         self._folder, self._label, self._span_s = folder, label, span_s
         self._path: Path | None = None
         self._span = 0
-        self._read: dict[str, int] = {}  # how many receipts have been taken, for each of the newest files
+        self._read: dict[str, bytes] = {}  # the receipts that have been taken, for each of the newest files
+        self._unlabelled_bytes = 0
 
     def append(self, now_s: float, arrivals: Sequence[Arrival]) -> None:
         """Returns once they are synced. May raise OSError."""
         span, path, self._path = math.floor(now_s / self._span_s), self._path, None
         lines = [_line([each.received_s, each.parcel.hex()]) for each in arrivals]
+        label = _line(self._label._asdict())
         if path is None or span != self._span or not path.exists():
             make_folder(self._folder)
             name = f"{address(self._label.stake):012x}-{max(now_s, 0):09.0f}-{os.urandom(3).hex()}{SUFFIX}"
-            path, lines = self._folder / name, [_line(self._label._asdict()), *lines]
-            self._read = dict([*self._read.items(), (name, 0)][-_WATCHED_FILES:])
+            write_whole(path := self._folder / name, label)
+            self._read, self._unlabelled_bytes = dict([*self._read.items(), (name, b"")][-_WATCHED_FILES:]), 0
+        self._unlabelled_bytes += sum(map(len, lines))
+        if self._unlabelled_bytes > _BLOCK_BYTES:
+            lines, self._unlabelled_bytes = [*lines, label], 0
         with path.open("ab") as file:
             file.write(b"".join(lines))
             file.flush()
             os.fsync(file.fileno())
-        if len(lines) > len(arrivals):
-            sync_folder(self._folder)
         self._path, self._span = path, span
 
     def set_aside_after(self, t_s: float) -> None:
@@ -80,49 +92,73 @@ class Spool:
         for name in self._read:
             if int(name.split("-")[1]) > t_s:
                 with suppress(OSError):
-                    (self._folder / name).rename(self._folder / f"{name}.misdated")
+                    (self._folder / name).rename(self._folder / f"{name}{MISDATED}")
 
     def new_receipts(self) -> list[bytes]:
         codes: list[bytes] = []
-        for name, count in self._read.items():
-            with suppress(OSError, ValueError):  # none has come yet, or the next copy will be sound
-                lines = receipts_of(self._folder / name).read_text("ascii").split("\n")[:-1]
-                codes += [bytes.fromhex(line) for line in lines[count:]]
-                self._read[name] = max(len(lines), count)
+        for name, taken in self._read.items():
+            with suppress(OSError, ValueError, InvalidSignature):  # none has come yet, or the next copy will be sound
+                if (content := receipts_of(self._folder / name).read_bytes()) != taken:
+                    known = Counter(self._verified(taken) if taken else ())  # a parcel that came again gets another
+                    codes += (Counter(self._verified(content)) - known).elements()
+                    self._read[name] = content
+        return codes
+
+    def _verified(self, content: bytes) -> list[bytes]:
+        codes = [bytes.fromhex(line) for line in content.decode("ascii").split("\n")[:-1]]
+        if self._label.office_key:
+            *codes, signature = codes
+            Ed25519PublicKey.from_public_bytes(bytes.fromhex(self._label.office_key)).verify(signature, _signed(codes))
         return codes
 
 
 def read_spool(path: Path, content: bytes) -> tuple[Label | None, list[Arrival], int]:
     """A file's label, its sound parcels, and how many lines are damaged. One that is barely begun has no label."""
-    lines = [_parsed(line) for line in content.split(b"\n")[:-1]]
+    lines = content.replace(b"\r\n", b"\n").split(b"\n")
+    if _BEGUN_LINE.fullmatch(lines[-1]):
+        del lines[-1]
     if not lines:
         return None, [], 0
+    values, damaged = list[Any](), 0
+    for line in lines:
+        damaged += (value := _parsed(line)) is None
+        values += [value] if value else map(_parsed, PARCEL_LINE.findall(line))  # a line end may be what is damaged
     try:
-        if lines[0]["version"] > VERSION:
+        about = next((each for each in values if isinstance(each, dict)), None) or _mended_label(content)
+        if about["version"] > VERSION:
             raise UserError(f"{path} was written by a newer icestake; upgrade")
-        label = Label(**lines[0] | {"box": tuple(lines[0]["box"])})
-    except (TypeError, KeyError) as error:
+        label = Label(**about | {"box": tuple(about["box"])})
+        arrivals = [Arrival(each[0], bytes.fromhex(each[1])) for each in values if isinstance(each, list)]
+    except (TypeError, LookupError, ValueError) as error:
         raise UserError(f"{path} is damaged in its first line, which says whose it is") from error
-    arrivals = []
-    for line in lines[1:]:
-        with suppress(TypeError, ValueError):
-            received_s, digits = line
-            arrivals.append(Arrival(received_s, bytes.fromhex(digits)))
-    return label, arrivals, len(lines) - 1 - len(arrivals)
+    return label, arrivals, damaged
+
+
+def _mended_label(content: bytes) -> Any:
+    """Its checksum tells what one wrong byte should have been. None if more are wrong."""
+    first = PARCEL_LINE.search(content, 0, _BLOCK_BYTES)
+    line = content[: max(first.start() - 1, 0)].removesuffix(b"\r") if first else b""
+    tries = (line[:at] + bytes((byte,)) + line[at + 1 :] for at in range(len(line)) for byte in range(32, 127))
+    return next(filter(None, map(_parsed, tries)), None)
 
 
 def receipts_of(spool: Path) -> Path:
     return spool.parent / RECEIPTS_FOLDER / f"{spool.stem}.receipts"
 
 
-def write_receipts(spool: Path, codes: Iterable[bytes]) -> None:
-    """In the order of the file's parcels, so that a gateway need read only the new end."""
+def write_receipts(spool: Path, text: bytes) -> None:
     make_folder((path := receipts_of(spool)).parent)
-    write_whole(path, receipts_text(codes))
+    write_whole(path, text)
 
 
-def receipts_text(codes: Iterable[bytes]) -> bytes:
-    return "".join(f"{code.hex()}\n" for code in codes).encode()
+def receipts_text(codes: Sequence[bytes], key: Ed25519PrivateKey | None) -> bytes:
+    """With a key, the last line is the signature."""
+    return "".join(f"{each.hex()}\n" for each in ([*codes, key.sign(_signed(codes))] if key else codes)).encode()
+
+
+def _signed(codes: Iterable[bytes]) -> bytes:
+    """Which is no notice's body, since it would not inflate."""
+    return b"office\xff receipts " + b"".join(codes)
 
 
 def _line(value: object) -> bytes:

@@ -37,12 +37,12 @@ class Tables:
         if shortfalls(out, self.counts):
             self._mend()
 
-    def add(self, name: str, rows: pa.Table) -> None:
-        """`acks` is made of `collected`."""
+    def add(self, name: str, rows: pa.Table, keeps_namesakes: bool = False) -> None:
+        """`acks` is made of `collected`. In a run on hosts, two readings can have one id: see `name_apart`."""
         if not len(rows) or name == "acks":
             return
         if name == "collected":
-            rows = self._without_conflicts(rows)
+            rows = rows if keeps_namesakes else self._without_conflicts(rows)
             self._merge(name, rows)
             name, rows = "acks", _acks(rows)
         if name == "estimates":

@@ -35,6 +35,7 @@ class Gathered(NamedTuple):
     stakes: int
     notes: list[str]
     doubts: list[str]  # why confirmed readings may be missing
+    survey: str
 
 
 def gather(runs: Sequence[Path]) -> Gathered:
@@ -88,7 +89,8 @@ def gather(runs: Sequence[Path]) -> Gathered:
             f"{renamed:,} readings had the id of another, as when a replaced machine runs on. "
             "Their ids now end with @ and their range."
         )
-    return Gathered(on_disks, collected, logged, len(holdings.stakes), len(scenario.stakes), notes, doubts)
+    counts = len(holdings.stakes), len(scenario.stakes)
+    return Gathered(on_disks, collected, logged, *counts, notes, doubts, scenario.designation)
 
 
 def _is_being_made(run: Path) -> bool:

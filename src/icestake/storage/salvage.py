@@ -22,9 +22,10 @@ def named_owner(path: Path) -> int | None:
     return owner_of(match["disk"]) if (match := DISK_NAME.fullmatch(path.name)) else None
 
 
-def log_of(path: Path) -> Path:
-    """The write-ahead log of a disk, or of one that was set aside."""
-    return path.with_name(f"{SUFFIX}-wal".join(path.name.rsplit(SUFFIX, 1)))
+def log_of(path: Path, ending: str = "-wal") -> Path:
+    """The write-ahead log of a disk, or of one that was set aside or renamed. Its index has the ending `-shm`."""
+    before, suffix, after = path.name.rpartition(SUFFIX)
+    return path.with_name(before + suffix + ending + after if suffix else after + ending)
 
 
 def entries_in(folder: Path) -> Iterator[tuple[int, list[Entry]]]:

@@ -312,7 +312,8 @@ def read_disk(path: Path) -> list[Reading]:
 
 def read_slot(path: Path, name: str) -> bytes:
     """Empty if the file has none that can be read, as in format 1."""
-    with suppress(sqlite3.Error), closing(_connect_to_read(path)) as connection:
+    with suppress(sqlite3.Error, UnicodeDecodeError), closing(_connect_to_read(path)) as connection:
+        connection.execute("PRAGMA writable_schema = ON")  # or a file that is cut short is refused whole
         return _slot(connection.cursor(), name)
     return b""
 

@@ -35,10 +35,24 @@ def hides_commits(path: Path, log: Path) -> bool:
     return _first_hidden(path, log) == cut
 
 
+def is_behind(data: bytes, index: bytes) -> bool:
+    """Whether the index counts commits that the log lacks, as when the log's copy was cut short or is older."""
+    indexed, salt = _INDEX.unpack_from(index.ljust(_INDEX.size, b"\0"))
+    if not indexed or not _is_header_sound(data):
+        return bool(indexed or data)
+    if salt != data[16:24]:  # its first half counts the laps
+        return 0 < (int.from_bytes(salt[:4]) - int.from_bytes(data[16:20])) % 2**32 < 2**16
+    return indexed > sum(1 for _ in takewhile(lambda frame: frame.is_sound and frame.salt == salt, _frames(data)))
+
+
+def is_same_lap(data: bytes, other: bytes) -> bool:
+    return data[:_HEADER_BYTES] == other[:_HEADER_BYTES]
+
+
 def with_whole_log(path: Path, log: Path) -> bytes:
     """The file as every commit in its log leaves it, whatever their checksums say."""
     image, committed = bytearray(readable_bytes(path)), b""
-    frames = _current(_read(log))
+    frames = _current(read(log))
     for frame in frames:
         if 0 < frame.number <= len(image) // _PAGE_BYTES + len(frames):
             end = frame.number * _PAGE_BYTES
@@ -67,7 +81,7 @@ def _first_hidden(path: Path, log: Path) -> bytes | None:
     A write that a crash cut short is in the last transaction, and the index does not count it. Nor does a crash spare
     the frame that pads the commit before, since that reaches into the block which was being written.
     """
-    index, data = _read(Path(f"{path}-shm")).ljust(_INDEX.size, b"\0"), _read(log)
+    index, data = read(Path(f"{path}-shm")).ljust(_INDEX.size, b"\0"), read(log)
     indexed, indexed_salt = _INDEX.unpack_from(index)
     if not (frames := _current(data)) and not (indexed and data):
         return None
@@ -78,7 +92,7 @@ def _first_hidden(path: Path, log: Path) -> bytes | None:
         sound += 1
     if not (rest := frames[sound:]):  # zeros may have taken the place of the last frames, or of all
         after = data[_HEADER_BYTES + sound * (_FRAME.size + _PAGE_BYTES) :]
-        is_hole = indexed_salt == salt and not any(after[8:16])
+        is_hole = indexed_salt == salt and (len(after) < _FRAME.size + _PAGE_BYTES or not any(after[8:16]))
         return b"" if indexed > sound and (is_hole or not any(salt)) else None
     is_indexed = indexed_salt == _salt(data) and indexed > sound
     is_followed = any(_begins_transaction(*pair, _salt(data)) for pair in pairwise(rest))
@@ -141,7 +155,7 @@ def _bits_apart(one: bytes, other: bytes) -> int:
     return (int.from_bytes(one) ^ int.from_bytes(other)).bit_count()
 
 
-def _read(path: Path) -> bytes:
+def read(path: Path) -> bytes:
     with suppress(FileNotFoundError):
         return readable_bytes(path)
     return b""

@@ -3,6 +3,7 @@
 import glob
 import secrets
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -12,21 +13,22 @@ from icestake.engines.device import control_socket
 from icestake.engines.device.config import Config
 from icestake.errors import UserError
 from icestake.files import listed
-from icestake.office.fetched import survey_of_disk
+from icestake.office.fetched import surveys_of
 from icestake.storage.csv_file import count_lacking, keep_earlier, refuse_other_table, write_csv
+from icestake.storage.fetched_disk import read_fetched
 from icestake.storage.holdings import held_table
-from icestake.storage.salvage import named_owner, salvage
+from icestake.storage.lists import as_list
+from icestake.storage.salvage import named_owner
 
 
 def copy_readings(config: Config, out: Path, ids: Mapping[int, str], say: Callable[[str], None]) -> int:
     """All that is sound on the disk, whether or not the stake runs. The stake is not told."""
     try:
-        config.disk.stat()
+        readings, marks, problem = read_fetched(config.disk)
     except OSError as error:
         raise UserError(f"cannot read the stake's disk {config.disk}: {error.strerror}") from error
     refuse_other_table(out)
-    readings, problem = salvage(config.disk)
-    table = _listed(config, readings, ids)
+    table = _listed(config, marks, readings, ids)
     lacking = count_lacking(out, table)
     earlier = keep_earlier(out) if problem or lacking else None
     write_csv(table, out)
@@ -48,13 +50,15 @@ def collect(config: Config, folder: Path, ids: Mapping[int, str]) -> tuple[int, 
         raise UserError(f"there is no folder {folder}")
     handed = control_socket.request(config.disk, do="hand_over")
     path = folder / f"{config.disk.stem}-{datetime.now(UTC):%Y%m%dT%H%M%SZ}-{secrets.token_hex(3)}.csv"
-    write_csv(_listed(config, list(map(tuple, handed["readings"])), ids), path)
+    marks: set[bytes] = set()
+    with suppress(OSError):
+        marks = read_fetched(config.disk).surveys
+    write_csv(_listed(config, marks, list(map(tuple, handed["readings"])), ids), path)
     control_socket.request(config.disk, do="collected", mark=handed["mark"])
     return len(handed["readings"]), path
 
 
-def _listed(config: Config, readings: Sequence[tuple], ids: Mapping[int, str]) -> pa.Table:
-    """Each row names the disk's survey, since another season's stakes may have the same ids."""
-    table = held_table([(config.told.id, readings)], ids)
-    survey = survey_of_disk(config.disk, config.survey) or config.told.survey
-    return table.append_column("survey", pa.repeat(survey, len(table)))
+def _listed(config: Config, marks: set[bytes], readings: Sequence[tuple], ids: Mapping[int, str]) -> pa.Table:
+    """Each row names the disk's survey, since last season's disk can be read under this season's file."""
+    survey = next(iter(surveys_of(marks, config.survey)), config.told.survey)
+    return as_list(held_table([(config.told.id, readings)], ids), survey)

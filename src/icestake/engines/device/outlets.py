@@ -19,7 +19,8 @@ log = logging.getLogger(__name__)
 
 class Outlets:
     def __init__(self, config: Config, speedup: float = 1.0) -> None:
-        self._label, devices = Label.of(config.told)._replace(speedup=speedup), config.devices
+        self._label = Label.of(config.told)._replace(speedup=speedup, office_key=config.office_key)
+        devices = config.devices
         self._history = _Outlet(Path(devices.data) / HISTORY_FOLDER, self._label, DAY_S)
         self._uplink = _Outlet(Path(devices.uplink), self._label, HOUR_S) if devices.uplink else None
         self._own = address(config.told.id)

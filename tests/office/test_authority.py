@@ -1,0 +1,58 @@
+"""Only the fleet's own office releases a reading."""
+
+import shutil
+
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from icestake.office.spool import Arrival, Label, Spool, receipts_text, write_receipts
+from icestake.stake.uplink.parcels import code_of
+from tests.office.desk import parcel, some
+
+
+@pytest.fixture
+def gateway(desk):
+    key = Ed25519PrivateKey.generate()
+    (desk.root / "office.key").write_text(f"{key.private_bytes_raw().hex()}\n")
+    label = Label.of(desk.told[0])._replace(office_key=key.public_key().public_bytes_raw().hex())
+    return Spool(desk.root / "west", label, 3600)
+
+
+def arrive(gateway, number):
+    gateway.append(9000.0, [Arrival(9000.0, sent := parcel(some(number, number + 1)))])
+    return [code_of(sent)]
+
+
+def test_a_gateway_believes_no_receipt_that_the_fleets_key_has_not_signed(desk, gateway):
+    codes = arrive(gateway, 0)
+    for key in None, Ed25519PrivateKey.generate():
+        write_receipts(next((desk.root / "west").glob("*.parcels")), receipts_text(codes, key))
+        assert gateway.new_receipts() == []
+    desk.take("west", more=["--take-over"])
+    assert gateway.new_receipts() == codes and gateway.new_receipts() == []
+    arrive(gateway, 0)  # the receipt was lost on its way to the stake
+    desk.take("west")
+    assert gateway.new_receipts() == codes
+
+
+def test_neither_a_trial_nor_a_copy_of_the_office_gives_receipts(desk, gateway):
+    codes = arrive(gateway, 0)
+    for _ in range(2):
+        assert "gives no receipts" in desk.take("west", out="scratch").output and desk.held("scratch")
+        shutil.rmtree(desk.root / "scratch")
+    assert desk.take("west").exit_code == 0 and gateway.new_receipts() == []
+    assert desk.take("west").exit_code == 0 and gateway.new_receipts() == codes
+    codes = arrive(gateway, 1)
+    shutil.copytree(desk.root / "office", desk.root / "copy")
+    for out in "copy", "scratch", "scratch":
+        assert "--take-over" in desk.take("west", out=out).output and gateway.new_receipts() == []
+    assert desk.take("west", out="copy", more=["--take-over"]).exit_code == 0 and gateway.new_receipts() == codes
+    arrive(gateway, 2)
+    assert "--take-over" in desk.take("west").output and gateway.new_receipts() == []
+
+
+def test_a_laptop_without_the_key_takes_the_readings_and_releases_none(desk, gateway):
+    arrive(gateway, 0)
+    (desk.root / "office.key").unlink()
+    assert "office.key" in desk.take("west", more=["--take-over"]).output
+    assert desk.held() and not (desk.root / "west" / "receipts").exists()

@@ -1,0 +1,175 @@
+"""What crews and timers really leave for `import`."""
+
+import csv
+import os
+import shutil
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from icestake.office import importing
+from icestake.stake.ledger.disk import Changes
+from tests.office.desk import START, Desk, contents, parcel, some, values
+from tests.office.surveys import icestake, rows_of
+
+
+@pytest.fixture
+def desk(tmp_path):
+    return Desk(tmp_path, start=START)
+
+
+def fetched(desk, survey="ours"):
+    """The copy of a running stake's folder."""
+    with closing(desk.disk("data", survey)) as disk:
+        for reading in some(0, 12):
+            disk.commit(Changes(add=[reading]))
+        return shutil.copytree(desk.root / "data", desk.root / "stick") / disk.path.name
+
+
+def test_a_folder_that_was_copied_twice_to_one_place_gives_all_its_readings(desk):
+    fetched(desk)
+    with closing(desk.disk("data")) as disk:
+        disk.commit(Changes(add=some(12, 15)))
+    shutil.copytree(desk.root / "data", desk.root / "stick", dirs_exist_ok=True)
+    assert desk.take("stick").exit_code == 0 and desk.held() == values(some(0, 15))
+
+
+@pytest.mark.parametrize(
+    "spoil", [lambda log: log[:32768].ljust(len(log), b"\0"), lambda log: log[:32768], lambda _: b""]
+)
+def test_a_log_whose_end_is_zeros_or_missing_is_named_and_left_as_it_is(desk, spoil):
+    log = Path(f"{fetched(desk)}-wal")
+    log.write_bytes(spoil(log.read_bytes()))
+    before, result = contents(log.parent), desk.take("stick")
+    assert result.exit_code == 1 and str(log) in result.output and contents(log.parent) == before
+
+
+def test_another_surveys_disk_is_refused_though_it_is_cut_short(desk):
+    with closing(desk.disk("stick", "theirs")) as disk:
+        disk.commit(Changes(add=some(0, 200)))
+    os.truncate(disk.path, disk.path.stat().st_size - 1024)
+    result = desk.take("stick", more=["--of-this-survey", disk.path])
+    assert "is of the survey 'theirs" in result.output and not desk.held()
+
+
+def test_sources_are_found_under_any_name_behind_links_and_inside_the_office(desk):
+    with closing(desk.disk("elsewhere")) as disk:
+        disk.commit(Changes(add=some(0, 3)))
+    disk.path.rename(disk.path.with_name("by the hut.db"))
+    desk.gateway("elsewhere", 0, 9000.0, parcel(some(3, 6)))
+    next((desk.root / "elsewhere").glob("*.parcels")).rename(desk.root / "elsewhere" / "FILE0001.CHK")
+    desk.listing("office/monday.txt", some(6, 9))
+    assert desk.take("office").exit_code == 0
+    (desk.root / "office" / "spool").symlink_to(desk.root / "elsewhere")
+    (desk.root / "elsewhere" / "loop").symlink_to(desk.root / "office")
+    assert desk.take("office").exit_code == 0 and desk.held() == values(some(0, 9))
+
+
+def test_what_may_hold_readings_and_cannot_be_taken_is_named(desk):
+    (disk := fetched(desk)).unlink()
+    (desk.root / "stick" / "a1").symlink_to("private/icestake")
+    shutil.make_archive(desk.root / "stick" / "b1", "zip", desk.root / "data")
+    result = desk.take("stick")
+    assert result.exit_code == 1 and all(name in result.output for name in (f"{disk}-wal", "stick/a1", "b1.zip"))
+
+
+@pytest.mark.parametrize("filler", [b"\0", b"\xff"])
+@pytest.mark.parametrize("kept", [0, 400])
+def test_parcels_that_end_in_a_blank_sector_are_named(desk, filler, kept):
+    desk.gateway("west", 0, 9000.0, *(parcel([each]) for each in some(0, 12)))
+    (file,) = (desk.root / "west").iterdir()
+    file.write_bytes(file.read_bytes()[:kept].ljust(file.stat().st_size, filler))
+    assert f"{file} is damaged" in desk.take("west").output
+
+
+def test_one_bad_byte_anywhere_costs_at_most_its_own_row(desk):
+    desk.gateway("west", 0, 9000.0, *(parcel([each]) for each in some(0, 5)))
+    for file in next((desk.root / "west").iterdir()), desk.listing("crew.csv", some(0, 5)):
+        sound = file.read_bytes()
+        for at in *range(0, len(sound), 23), sound.index(b"\n"), sound.index(b'"', sound.index(b"\n")):
+            file.write_bytes(sound[:at] + bytes([sound[at] ^ 0x40]) + sound[at + 1 :])
+            result, held = desk.take(file, out=f"{file.stem}{at}"), desk.held(f"{file.stem}{at}")
+            assert len(held) >= 5 - result.exit_code and {*held} <= {*values(some(0, 5))}, (file, at)
+
+
+def test_parcels_outlast_the_loss_of_their_files_first_block(desk):
+    desk.gateway("west", 0, 9000.0, *(parcel([each]) for each in some(0, 200)))
+    (file,) = (desk.root / "west").iterdir()
+    file.write_bytes(bytes(4096) + file.read_bytes()[4096:])
+    assert desk.take("west").exit_code == 1 and desk.held()[-130:] == values(some(70, 200))
+
+
+def saved_again(path, change, columns=None):
+    """As by a spreadsheet. Release 0.9.0 wrote the first ten columns, and 0.8.0 nine."""
+    head, *rows = csv.reader(path.read_text().splitlines())
+    with (saved := path.with_name("a copy.csv")).open("w", newline="", encoding="utf-8-sig") as file:
+        csv.writer(file).writerows(row[:columns] for row in (head, *map(change, reversed(rows))))
+    return saved
+
+
+def rounded(decimals):
+    return lambda row: [*row[:5], f"{float(row[5]):.{decimals}f}", *row[6:]]
+
+
+def test_a_list_that_a_spreadsheet_saved_gives_its_rows_unless_it_changed_them(desk):
+    path = desk.listing("crew.csv", some(0, 8))
+    assert "4 rows that are cut short, damaged or edited" in desk.take(saved_again(path, rounded(1))).output
+    assert desk.held() == values(some(0, 8)[::2])
+    assert desk.take(saved_again(path, rounded(3))).exit_code == 0 and desk.held() == values(some(0, 8))
+    path.write_text("".join(path.read_text().splitlines(keepends=True)[:-1]))
+    assert "lacks some of the rows" in desk.take(path).output
+
+
+@pytest.mark.parametrize("change", [rounded(1), lambda row: [*row[:6], "2", *row[7:]]], ids=["range", "count"])
+def test_another_value_for_a_reading_is_reported_and_neither_counts_nor_replaces_it(desk, change):
+    readings = [each._replace(count=3) for each in some(0, 8)[1::2]]
+    path = desk.listing("crew.csv", readings)
+    result = desk.take(path, saved := saved_again(path, change, 10))
+    assert result.exit_code == 1 and f"{saved} gives 4 readings otherwise" in result.output
+    assert desk.held() == values(readings) and len(rows_of(desk.root / "office", "conflicts")) == 4
+    assert [(row["range_m"], row["count"]) for row in desk.rows()["acks"]] == [each[1:] for each in values(readings)]
+
+
+def test_a_key_is_one_reading_on_whichever_day_it_comes(desk):
+    first = some(0, 1)[0]._replace(key="tape")
+    assert desk.take(desk.listing("1.csv", [first]), desk.listing("2.csv", [first._replace(t_s=9e5)])).exit_code == 0
+    assert desk.take(desk.listing("3.csv", [first._replace(t_s=5e5, range_m=9.0)])).exit_code == 1
+    assert desk.held() == values([first])
+
+
+def test_a_list_that_names_no_survey_is_taken_only_on_the_users_word(desk):
+    old = saved_again(desk.listing("crew.csv", some(0, 4)), list, 9)
+    assert "names no survey" in desk.take(old).output and not desk.held()
+    assert desk.take(old, more=["--of-this-survey", old]).exit_code == 0 and desk.held() == values(some(0, 4))
+
+
+def test_the_list_of_an_office_is_taken_by_its_own_survey_alone(desk):
+    desk.take(desk.listing("crew.csv", some(0, 4)))
+    assert icestake("readings", desk.root / "office", "--out", desk.root / "all.csv").exit_code == 0
+    assert desk.take("all.csv", out="again").exit_code == 0 and desk.held("again") == desk.held()
+    later = Desk(desk.root / "later", start=START.replace(year=2025))
+    assert "is of the survey" in later.take(desk.root / "all.csv").output and not later.held()
+
+
+def test_a_restore_during_an_import_is_noticed_and_the_next_import_mends_it(desk, monkeypatch):
+    desk.gateway("west", 0, 9000.0, parcel(some(0, 3)))
+    desk.take("west")
+    backup = shutil.copytree(desk.root / "office", desk.root / "backup")
+    desk.gateway("west", 0, 9000.0, parcel(some(3, 6)))
+    desk.take("west")
+
+    def restoring(*_):
+        shutil.copytree(backup, desk.root / "office", dirs_exist_ok=True)
+        return some(6, 12)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(importing, "read_crew_list", restoring)
+        assert "lacks rows" in desk.take("west", desk.listing("crew.csv", [])).output
+    assert desk.take("west").exit_code == 0 and desk.held() == values(some(0, 12))
+
+
+def test_the_users_own_scenario_is_not_replaced_by_the_offices_copy(tmp_path):
+    desk = Desk(tmp_path / "scenario", seed=7)
+    before = desk.path.read_bytes()
+    assert desk.take(desk.listing("crew.csv", []), out="..").exit_code == 2 and desk.path.read_bytes() == before
