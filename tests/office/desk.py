@@ -38,10 +38,11 @@ class Desk:
         spool.append(received_s, [Arrival(received_s, parcel) for parcel in parcels])
         return spool
 
-    def disk(self, name, survey="ours"):
-        """A real stake's, which runs until it is closed. The scenario must have a start."""
+    def disk(self, name, survey="ours", is_counted=False):
+        """A real stake's, which runs until it is closed. Those of release 0.9.0 were not counted."""
         (self.root / name).mkdir(exist_ok=True)
         disk, start = SqliteDisk(disk_path(self.root / name, "s0")), load_scenario(self.path).start
+        disk.is_counted = is_counted
         disk.commit(Changes(slots=[(SURVEY_SLOT, json.dumps([start.isoformat(), "EPSG:32632", survey]).encode())]))
         return disk
 

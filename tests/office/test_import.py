@@ -9,6 +9,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from icestake.engines.backhaul import Backhaul
 from icestake.engines.device import collection
 from icestake.engines.device.outlets import Outlets
 from icestake.field.survey import Survey
@@ -21,6 +22,7 @@ from icestake.stake.uplink.parcels import code_of
 from icestake.storage.csv_file import write_csv
 from icestake.storage.holdings import held_table
 from icestake.storage.lists import as_list
+from icestake.world.scenario import load_scenario
 from tests.office.desk import ESTIMATE, READINGS, A, B, Desk, parcel
 from tests.office.surveys import icestake, rows_of
 from tests.world import support
@@ -163,3 +165,13 @@ def test_a_stake_whose_time_is_put_back_sets_aside_what_it_had_dated_ahead(desk)
     for t_s in 3 * DAY_S, 5000, 9000, 8900:
         outlets.take(t_s, SimpleNamespace(estimate=ESTIMATE, fill=None, alarms=[]), [])
     assert desk.take("data").exit_code == 0 and [row["t_s"] for row in desk.rows()["estimates"]] == [5000, 9000]
+
+
+def test_a_host_whose_office_was_lost_as_it_ran_makes_a_new_one_and_starts_without_any(desk):
+    given = load_scenario(desk.path), desk.root, {A: "s0", B: "s1"}
+    backhaul = Backhaul(*given)
+    shutil.rmtree(desk.root / "office")
+    backhaul.take(desk.told[0], 2e5, [parcel(READINGS)])
+    assert backhaul.receipts(2e5) and desk.take("office", out="copy").exit_code == 0 and len(desk.held("copy")) == 4
+    (desk.root / "office" / "run.json").unlink()
+    Backhaul(*given)

@@ -3,6 +3,7 @@
 import fcntl
 import json
 import tomllib
+import zlib
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import replace
@@ -38,10 +39,11 @@ def open_office(out: Path, scenario: Scenario, is_real: bool = False) -> None:
         elif theirs := [path for path, content in files.items() if path.exists() and path.read_bytes() != content]:
             raise UserError(f"the office's copy of the scenario would replace {theirs[0]}; choose another --out")
         if "format" not in before:
-            write_list(out, read_counts(out) if before else ())
+            write_list(out, read_counts(out) if before else (), is_writing=bool(before))
         make_folder(out / SCENARIO_FOLDER)
         about = {"version": VERSION, "scenario": scenario.name, "digest": scenario.digest, "engine": ENGINE}
         about |= {"format": FORMAT, "is_real": is_real or before.get("is_real", False)}
+        about["checksums"] = {path.name: zlib.crc32(files[path]) for path in files if path.name in scenario.files}
         for path, content in (files | {out / RUN_FILE: json.dumps(about, indent=2).encode() + b"\n"}).items():
             if not path.exists() or path.read_bytes() != content:
                 write_whole(path, content)

@@ -22,7 +22,7 @@ from icestake.office.folder import adding, locked, open_office
 from icestake.office.intake import TABLES, Intake
 from icestake.office.sources import Kind, find_sources
 from icestake.office.tables import read_part
-from icestake.record.office_parts import Count, as_text, parsed, read_counts, shortfalls
+from icestake.record.office_parts import Count, as_text, flaws_of, parsed, read_counts, shortfalls
 from icestake.stake.ledger.disk import reading_id
 from icestake.stake.ports import Reading
 from icestake.world.run_folder import load_run_scenario, read_run
@@ -30,7 +30,6 @@ from icestake.world.scenario import Scenario
 
 _DONE_FILE = "imported.json"  # the digests of the files of parcels that are in the folder, and its counts then
 _MISDATED_FILE = "misdated.txt"
-_WARNINGS_FILE = "problems.txt"  # in a gateway's folder
 _BATCH_ROWS = 200_000
 
 
@@ -139,7 +138,7 @@ class _Import:
 
     def _read_parcels(self, path: Path) -> None:
         content, receipts = readable_bytes(path), spool.receipts_of(path)
-        if (warnings := path.with_name(_WARNINGS_FILE)).is_file():
+        if (warnings := path.with_name(spool.PROBLEMS_FILE)).is_file():
             self.notes |= dict.fromkeys(
                 f"{warnings}: {line}" for line in warnings.read_text("utf-8", "replace").splitlines()
             )
@@ -167,7 +166,7 @@ class _Import:
     def _read_office(self, path: Path) -> None:
         refuse_other_survey(path, load_run_scenario(path).designation, self._scenario)
         self._is_real |= read_run(path)["is_real"]
-        self._problems += shortfalls(path, read_counts(path, self._problems)).values()
+        self._problems += flaws_of(path)
         with adding(self._out, self.counts) as tables:
             for name in TABLES:
                 for part in listed(path / name, "*.parquet"):

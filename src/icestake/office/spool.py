@@ -25,6 +25,7 @@ from icestake.stake.ports import DataSheet, StakeConfig, TerrainSheet, address
 
 VERSION = 2
 SUFFIX, MISDATED, RECEIPTS_FOLDER = ".parcels", ".misdated", "receipts"
+PROBLEMS_FILE = "problems.txt"  # in a gateway's folder, for `import` to show
 PARCEL_LINE = re.compile(rb'\[[-+.\w]+,"[0-9a-f]*"\] [0-9a-f]{8}')
 _BEGUN_LINE = re.compile(rb'(\[[-+.\w]*(,("[0-9a-f]*("(\]( [0-9a-f]{0,8})?)?)?)?)?|\{[ -~]*)?')
 _BLOCK_BYTES = 4096

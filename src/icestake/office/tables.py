@@ -13,7 +13,7 @@ from icestake.office.accounts import Accounts
 from icestake.office.identity import sift_readings
 from icestake.office.intake import RESTART, TABLES
 from icestake.office.renewed import renewed_estimates
-from icestake.record.office_parts import ALARMS_PART, Count, footer, read_counts, shortfalls, write_list
+from icestake.record.office_parts import ALARMS_PART, Count, footer, read_counts, shortfalls, uncounted, write_list
 from icestake.stake.ledger.disk import DERIVED_ID
 from icestake.stake.ports import DAY_S
 from icestake.storage import parquet
@@ -32,8 +32,10 @@ class Tables:
         self._out, self.counts = out, read_counts(out) | set(known)
         self.conflicts: list[dict] = []  # rows that were given, and differ from the reading that has their id
         self._days: set[int] = set()  # whose estimates must be judged again
-        for uncounted in [each.part for each in self.counts if not each.rows and "/day" in each.part]:
-            self._count(uncounted, read_part(out / uncounted, uncounted.partition("/")[0]))
+        self._is_writing = False
+        for part in uncounted(out, self.counts):  # after a kill, or from an earlier release
+            with parquet.reading(out / part) as file:
+                self._count(part, file.read(["t_s"], use_threads=False))
         if shortfalls(out, self.counts):
             self._mend()
 
@@ -106,6 +108,9 @@ class Tables:
 
     def _write(self, part: str, rows: pa.Table, follows: Iterable[Count] | None = None) -> None:
         """As one row group, so that a reader who listed the file before it was replaced still gets all its rows."""
+        if not self._is_writing:
+            write_list(self._out, self.counts, is_writing=True)
+            self._is_writing = True
         make_folder((path := self._out / part).parent)
         with parquet.writing(path, rows.schema, write_statistics=["t_s"]) as writer:
             writer.write_table(rows, max(len(rows), 1))

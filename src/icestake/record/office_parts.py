@@ -15,11 +15,13 @@ import pyarrow as pa
 from icestake.errors import UserError, noted_in
 from icestake.files import listed, write_whole
 from icestake.storage import parquet
-from icestake.world.run_folder import RUN_FILE, read_run
+from icestake.world.document import read_bytes
+from icestake.world.run_folder import RUN_FILE, SCENARIO_FOLDER, read_run
 
 ENGINE, FORMAT = "office", 2  # the list of format 1 has only names, and is not there until it has one
 LIST_FILE, ALARMS_PART = "parts.txt", "alarms/all.parquet"
 _FOLLOWS = {"estimates": ("reported/", "acks/", "collected/"), "alarms": ("reported/",)}
+_WRITING = b"writing\n"  # begins the list while parts may be newer than it
 _KEY = "icestake.office"
 
 
@@ -43,8 +45,35 @@ def is_office(run: Path) -> bool:
 
 
 def refuse_lost_parts(office: Path) -> None:
-    for problem in shortfalls(office, read_counts(office)).values():
+    for problem in flaws_of(office):
         raise UserError(problem)
+
+
+def flaws_of(office: Path) -> list[str]:
+    """Why the folder is not as its writer left it at any moment."""
+    problems: list[str] = []
+    with noted_in(problems):
+        before, counts = _list_bytes(office), read_counts(office, problems)
+        problems += shortfalls(office, counts).values()
+        for name, checksum in read_run(office).get("checksums", {}).items():
+            if zlib.crc32(read_bytes(path := office / SCENARIO_FOLDER / name)) != checksum:
+                problems.append(f"{path} is not as the office wrote it; copy it again, or run the import again")
+        is_settled = _is_counted(before) and not before.startswith(_WRITING)
+        if is_settled and (newer := uncounted(office, counts)) and _list_bytes(office) == before:
+            problems.append(
+                f"{office / newer[0]} is newer than {LIST_FILE}, so others may be old; copy the folder again"
+            )
+    return problems
+
+
+def uncounted(office: Path, counts: Iterable[Count]) -> list[str]:
+    """The parts that have more rows than these counts."""
+    most, found = {each.part: each.rows for each in sorted(counts)}, []
+    for path in sorted(office.glob("*/day?????.parquet")):
+        with parquet.reading(path) as file:
+            if file.metadata.num_rows > most.get(part := path.relative_to(office).as_posix(), 0):
+                found.append(part)
+    return found
 
 
 def read_counts(office: Path, problems: list[str] | None = None) -> set[Count]:
@@ -83,8 +112,8 @@ def shortfalls(office: Path, counts: Iterable[Count]) -> dict[Count, str]:
     return found
 
 
-def write_list(office: Path, counts: Iterable[Count]) -> None:
-    content = as_text(counts).encode()
+def write_list(office: Path, counts: Iterable[Count], is_writing: bool = False) -> None:
+    content = _WRITING * is_writing + as_text(counts).encode()
     write_whole(office / LIST_FILE, content + _end_of(content))
 
 
@@ -116,14 +145,23 @@ def _followed(path: Path) -> list[str]:
         return (file.metadata.metadata or {}).get(_KEY.encode(), b"").decode().splitlines()
 
 
-def _listed(office: Path) -> set[Count]:
-    path = office / LIST_FILE
+def _list_bytes(office: Path) -> bytes:
     try:
-        content = path.read_bytes().replace(b"\r", b"") if path.exists() else b""
+        return (office / LIST_FILE).read_bytes().replace(b"\r", b"")
+    except FileNotFoundError:
+        return b""
     except OSError as error:
-        raise UserError(f"{path} cannot be read: {error.strerror}") from error
-    if content.endswith(_end_of(lines := content[: -len(_end_of(b""))])):
-        return parsed(lines.decode().splitlines())
+        raise UserError(f"{office / LIST_FILE} cannot be read: {error.strerror}") from error
+
+
+def _is_counted(content: bytes) -> bool:
+    return content.endswith(_end_of(content[: -len(_end_of(b""))]))
+
+
+def _listed(office: Path) -> set[Count]:
+    path, content = office / LIST_FILE, _list_bytes(office)
+    if _is_counted(content):
+        return parsed(content.removeprefix(_WRITING).decode().splitlines()[:-1])
     if (office / RUN_FILE).exists() and "format" in read_run(office):
         raise UserError(f"{path} is missing or damaged; put it back, or import every source into a new folder")
     return set(map(Count, content.decode("utf-8", "replace").replace("\0", "?").split()))

@@ -10,7 +10,7 @@ from icestake.stake.ledger.disk import each_once, reading_id
 from icestake.stake.ports import Reading
 from icestake.storage import wal
 from icestake.storage.salvage import DISK_NAME, log_of, salvage
-from icestake.storage.sqlite import SUFFIX, SURVEY_SLOT, read_slot, sound_entries
+from icestake.storage.sqlite import COUNT_SLOT, OPEN, SUFFIX, SURVEY_SLOT, read_slot, sound_entries
 
 _ADDRESS = re.compile(r".*-([0-9a-f]{12})", re.IGNORECASE)
 _TRIES = 5
@@ -35,11 +35,14 @@ def read_fetched(path: Path) -> Fetched:
             log_of(copy, "-shm").write_bytes(index)
         whole.write_bytes(wal.with_whole_log(copy, log_of(copy)))
         readings, problem = salvage(copy)
+        count, is_open, _ = read_slot(copy, COUNT_SLOT).partition(OPEN)
+        if count.isdigit() and len(sound_entries(copy, owner)) < int(count):
+            problem = problem or f"{path} has fewer readings than its stake counted, as when it is older than its log"
         if not image:  # SQLite deletes the log of an empty file
             readings, problem = each_once(sound_entries(whole, owner), owner), f"{path} is empty"
         readings += _hidden_by_the_log(alone, owner, readings) if log else []
         surveys = {read_slot(each, SURVEY_SLOT) for each in (copy, alone, whole)} - {b""}
-    if wal.is_behind(log, index):
+    if wal.is_behind(log, index) or (is_open and not log):
         problem = f"{log_of(path)} is missing, cut short or damaged"
     if (match := DISK_NAME.fullmatch(path.name)) and match["aside"]:
         problem = f"{path} was set aside"

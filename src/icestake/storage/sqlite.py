@@ -22,6 +22,7 @@ FORMAT_VERSION = 2
 SUFFIX = ".sqlite"
 DAMAGED, REPLACED = ".damaged", ".replaced"  # end the names of files that were set aside
 SURVEY_SLOT = "survey"  # on a real stake's disk: its start, CRS and any name, as JSON
+COUNT_SLOT, OPEN = "count", b" open"  # likewise: its rows in digits, and that word while newer ones may be in its log
 _SLOT_CRC = "#crc"  # ends the name of the slot that holds another's checksum
 _SALVAGED = ".salvaged"  # the file that is about to replace a damaged one
 _WHOLE = ".whole"  # the file as its damaged log would leave it, while that is read
@@ -84,7 +85,10 @@ class SqliteDisk:
     If it cannot, as on a full disk, the file is opened only to be read, and `is_synced` says so.
     """
 
+    is_counted = False  # whether it keeps `COUNT_SLOT`. A host's disks are held against its record instead
+
     def __init__(self, path: Path | str) -> None:
+        self._says_open = self._is_closing = False
         self._file = str(path)  # the use of `pathlib` would cost each stake's process twenty pages
         self.owner, self.syncs = owner_of(path), 0
         self._connection: sqlite3.Connection | None = None
@@ -146,8 +150,17 @@ class SqliteDisk:
             write_whole(Path(self._file + _SALVAGED), _salvage(self.path))
             _finish_setting_aside(self.path)
 
+    def finish(self) -> None:
+        """Closes a sound disk, as one that needs its log no more."""
+        if self._connection and self._says_open and self._opened == self._identities():
+            self._says_open, self._is_closing = False, True
+            with suppress(DiskError):
+                self.commit(Changes())
+        self._is_closing = False
+        self.close()
+
     def close(self) -> None:
-        self._opened = None
+        self._opened, self._says_open = None, False
         self._disconnect()
         self._shadow.close()
 
@@ -162,6 +175,10 @@ class SqliteDisk:
             self.syncs += 1
             if changes.drop or changes.add or changes.enter or changes.confirmed:
                 cursor.execute(_WITNESS)
+            if self.is_counted and not self._says_open:
+                self._says_open = True
+                with suppress(sqlite3.Error):  # so that the file says it even without its log
+                    cursor.execute("PRAGMA wal_checkpoint").fetchall()
 
     def _apply(self, cursor: sqlite3.Cursor, changes: Changes) -> None:
         cursor.execute("BEGIN IMMEDIATE")
@@ -181,6 +198,9 @@ class SqliteDisk:
             cursor.execute(_DROP_STALE_CRC)
         checksums = [(name + _SLOT_CRC, _slot_crc(state)) for name, state in changes.slots]
         cursor.executemany("REPLACE INTO slots VALUES (?, ?)", [*changes.slots, *checksums])
+        if self.is_counted and (changes.drop or changes.add or changes.enter or not self._says_open):
+            count = b"%d" % cursor.execute("SELECT count(*) FROM logs").fetchone() + OPEN * (not self._is_closing)
+            cursor.execute("REPLACE INTO slots VALUES (?, ?)", (COUNT_SLOT, count))
         cursor.execute("COMMIT")
 
     def _is_overwritten(self, is_thorough: bool = False) -> bool:

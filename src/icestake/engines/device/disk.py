@@ -24,7 +24,10 @@ def own_disk(config: Config) -> Iterator[SqliteDisk]:
             with suppress(DiskError):  # the stake reports a failing disk, and sets a damaged one aside
                 if disk.is_unmarked():
                     disk.commit(Changes())
-            yield disk
+            try:
+                yield disk
+            finally:
+                disk.finish()
 
 
 class _Lock:
@@ -58,6 +61,8 @@ class _Lock:
 
 class _SurveyDisk(SqliteDisk):
     """Its peers, times and places would be silently wrong in another survey, so its first commit names its own."""
+
+    is_counted = True
 
     def __init__(self, config: Config, lock: _Lock) -> None:
         super().__init__(config.disk)
