@@ -1,17 +1,21 @@
 """An office that lacks news which once had its receipt: it was restored, or is a copy, or another took the parcels."""
 
 import shutil
+from types import SimpleNamespace
 
 import pytest
 
 from icestake.engines import backhaul
+from icestake.engines.device.outlets import Outlets
 from icestake.engines.sim import run_sim
 from icestake.field.survey import Survey
 from icestake.record.alarms import standing_alarms
 from icestake.record.reader import Record
 from icestake.stake.core.alarms import Alarms
+from icestake.stake.ports import Alarm, address
 from icestake.world.scenario import load_scenario
-from tests.office.surveys import gap, grid, icestake, route, rows_of
+from tests.office.desk import ESTIMATE, B
+from tests.office.surveys import gap, grid, icestake, losing, route, rows_of
 
 HOUR_S = 3600
 
@@ -60,3 +64,57 @@ def test_a_copy_whose_estimates_are_newer_than_its_hazards_is_refused(tmp_path, 
         assert route(laptop, 0.5, 4.5) == 2 and str(laptop / late[0]) in icestake("status", laptop).output
     listing = icestake("readings", laptop, "--out", tmp_path / "readings.csv")
     assert listing.exit_code and "lacks rows" in listing.output
+
+
+def alarmed(folder, changes, faults, hours, lost_h):
+    """s0 makes these changes to an alarm, by the minute. Its gateway loses all parcels between those hours."""
+
+    class Alarmed(losing(lambda t_s, _: lost_h[0] < t_s / HOUR_S < lost_h[1])):
+        def speak(self, ranges_m):
+            if self.address == address("s0") and changes and self.now_s >= 60 * changes[0][0]:
+                self.alarms.set(address("s11"), "clock", changes.pop(0)[1])
+            return super().speak(ranges_m)
+
+    crashes = [
+        {
+            "kind": "crash",
+            "start_s": start_h * HOUR_S,
+            "duration_s": span_h * HOUR_S,
+            "disk": "keep",
+            "select": {"ids": [name]},
+        }
+        for name, start_h, span_h in faults
+    ]
+    path = grid(folder, 4, 3, (0, 3, 5, 8, 11), [4], duration_s=hours * HOUR_S, fault=crashes)
+    run_sim(load_scenario(path), folder / "run", 1, make_stake=Alarmed)
+    return [row for row in rows_of(folder / "run" / "office", "alarms") if row["kind"] == "clock"]
+
+
+def test_an_alarm_that_reached_no_office_outlasts_its_stakes_restart(tmp_path):
+    rows = alarmed(tmp_path, [(120, True)], [("s0", 3, 0.1)], 4.5, (1.9, 2.9))
+    assert [(row["t_s"] // HOUR_S, row["raised"]) for row in rows] == [(2, True), (3, False)]
+
+
+def test_news_is_sent_again_as_soon_as_its_gateway_returns(tmp_path):
+    rows = alarmed(tmp_path, [(120, True), (130, False)], [("s4", 2.5, 1.5)], 4.45, (1.9, 2.5))
+    assert [row["raised"] for row in rows] == [True, False]
+
+
+def test_a_history_that_lacks_the_day_of_an_alarm_vouches_only_once_it_has_repeated_it(desk):
+    devices = SimpleNamespace(data=desk.root / "data", uplink=None)
+    outlets = Outlets(SimpleNamespace(told=desk.told[0], devices=devices, office_key=None))
+    for hour, alarms in (20, [Alarm(B, "opening", True)]), (30, []), (50, []):
+        outlets.take(hour * HOUR_S, SimpleNamespace(estimate=ESTIMATE, fill=None, alarms=alarms), [])
+    first = min((desk.root / "data" / "history").iterdir()).rename(desk.root / "first.parcels")
+    for source, expected in ("data", [False, True]), (first, [True] * 3):
+        assert desk.take(source).exit_code == 0 and [row["complete"] for row in desk.rows()["estimates"]] == expected
+        assert [each.t_s for each in standing_alarms(Record(desk.root / "office"))] == [20 * HOUR_S]
+
+
+def test_a_gateway_sets_aside_the_restart_that_its_wrong_clock_dated_ahead(desk):
+    devices = SimpleNamespace(data=desk.root / "data", uplink=desk.root / "uplink")
+    outlets = Outlets(SimpleNamespace(told=desk.told[0], devices=devices, office_key=None))
+    for t_s, alarms in (9 * HOUR_S, []), (HOUR_S, [Alarm(B, "lost", True)]):
+        sent = [desk.report(t_s, *alarms, is_boot=True)]
+        outlets.take(t_s, SimpleNamespace(estimate=ESTIMATE, fill=None, alarms=alarms, parcels=sent), [])
+    assert desk.take("uplink").exit_code == 0 and standing_alarms(Record(desk.root / "office"))

@@ -32,7 +32,8 @@ def test_a_real_stake_keeps_its_readings_and_goes_on(tmp_path, name):
     assert outputs[0].estimate.age_s > 1000  # it counts on from the old life's last evidence
     assert CliRunner().invoke(main, ["stake", str(path), "--readings", str(out)]).exit_code == 0
     head, *rows = (OLD / "stake" / "readings.csv").read_text().splitlines()
-    assert out.read_text().splitlines() == [f"{head},survey", *(f'{row},"{config.told.survey}"' for row in rows)]
+    unchecked = [line.rpartition(",")[0] for line in out.read_text().splitlines()]
+    assert unchecked == [f"{head},survey", *(f'{row},"{config.told.survey}"' for row in rows)]
     with own_disk(config) as disk:
         disk.commit(Changes(add=[Reading(stake.address, 7, 4600.0, 40.0)]))
     assert len(read_disk(config.disk)) == 10

@@ -44,7 +44,7 @@ class Stake:
         self._duplicates = Duplicates(config.sheet.radio)
         self._stride, self._round = Stride(config.round_s), 0
         is_restart = self._clock.now_s >= FIRST_BOOT_ROUNDS * config.round_s
-        self._reporter = Reporter(config, model, self._budget, is_restart)
+        self._reporter = Reporter(config, model, self._budget, disk, is_restart)
         self._round_s, self._may_sleep = config.round_s, not config.replayed and "widening" not in config.without
         is_timed = self._may_sleep and (takes_turns(model) or has_windows(model))
         self.timetable = Timetable(model, self.address, self._clock.now_s) if is_timed else None

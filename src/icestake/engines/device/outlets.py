@@ -8,10 +8,12 @@ from pathlib import Path
 from icestake.engines.device.config import Config
 from icestake.office.spool import MOST_AHEAD_S, Arrival, Label, Spool
 from icestake.stake.ports import DAY_S, Fix, Output, address, reach_m
+from icestake.stake.uplink.account import RESTATE_S, Account
 from icestake.stake.uplink.parcels import Report, pack_fix, pack_report
 
 HISTORY_FOLDER = "history"
 HOUR_S = 3600.0
+_PARCEL_BYTES = 255
 _MOST_WAITING = 20_000  # parcels, while a folder cannot be written: over a day's at a gateway of 2,000 stakes
 
 log = logging.getLogger(__name__)
@@ -24,6 +26,7 @@ class Outlets:
         self._history = _Outlet(Path(devices.data) / HISTORY_FOLDER, self._label, DAY_S)
         self._uplink = _Outlet(Path(devices.uplink), self._label, HOUR_S) if devices.uplink else None
         self._own = address(config.told.id)
+        self._account = Account(self._own, _PARCEL_BYTES)  # so that a history which lacks a file vouches for nothing
         self._hour: float | None = None  # of the last estimate that was kept ...
         self._reach_m = math.inf  # ... and its reach
         self._fill: float | None = None
@@ -35,14 +38,18 @@ class Outlets:
     def take(self, now_s: float, output: Output, fixes: Sequence[Fix]) -> None:
         """In survey time. An estimate is kept hourly, with each alarm, and if its reach halves or doubles."""
         if now_s < self._now_s - MOST_AHEAD_S:  # the stake has taken its neighbours' time
-            self._history.spool.set_aside_after(now_s + MOST_AHEAD_S)
-            self._hour = None
+            for outlet in filter(None, (self._history, self._uplink)):
+                outlet.spool.set_aside_after(now_s + MOST_AHEAD_S)
+            self._hour, self._account = None, Account(self._own, _PARCEL_BYTES)
         self._now_s = now_s
         self._fill = self._fill if output.fill is None else output.fill
         kept, now_m = [pack_fix(self._own, fix) for fix in fixes], reach_m(output.estimate)
+        if now_s >= self._account.begun_s + RESTATE_S:
+            self._account.drop_past(now_s, bool)
+            kept += self._account.restate(now_s)
         if output.alarms or now_s // HOUR_S != self._hour or not self._reach_m / 2 < now_m < 2 * self._reach_m:
             report = Report(self._own, now_s, output.estimate, self._fill, list(output.alarms), self._hour is None)
-            kept += pack_report(report, self._label.model)
+            kept += map(self._account.with_alarms, pack_report(report, self._label.model, _PARCEL_BYTES))
             self._hour, self._reach_m = now_s // HOUR_S, now_m
         self._history.add(now_s, [Arrival(None, parcel) for parcel in kept])
         if self._uplink:

@@ -5,7 +5,7 @@ from collections.abc import Container, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 
-from icestake.stake.ledger.disk import DiskError, peer_of
+from icestake.stake.ledger.disk import Disk, DiskError, peer_of
 from icestake.stake.ledger.ledger import Ledger, mark_of
 from icestake.stake.model import Model
 from icestake.stake.ports import (
@@ -37,6 +37,7 @@ FIRST_SHIP_ROUNDS = 30  # after a boot: most links have a reading by then
 GAP_ROUNDS = 3, 12, 30  # after an `opening` alarm, the readings that measure the gap are sent at these times
 MARK_ROUNDS = 30  # receipts are gathered for this long, since each use of them reads the whole disk
 UPLINK_S = 3600.0  # a gateway that has had no receipt for this long, and for a trip's rounds, gives way to others
+RETURN_WAVES = 3  # a route that leaps ahead by more waves has been out, and may have lost the news
 MOST_AWAITED = 64
 
 
@@ -51,7 +52,7 @@ class _Awaited:
 class Reporter:
     """In each wake: `sift`; `listen` once the budget is refilled; and `speak` after the survey and the map."""
 
-    def __init__(self, config: StakeConfig, model: Model, budget: Budget, is_restart: bool) -> None:
+    def __init__(self, config: StakeConfig, model: Model, budget: Budget, disk: Disk, is_restart: bool) -> None:
         self._own, self._model, self._is_boot = address(config.id), model, is_restart
         self._fits = has_room(model.sheet.radio)
         self._relay = Relay(self._own, config.is_gateway, model, budget, wire.survey_seed(model, config.survey))
@@ -64,7 +65,8 @@ class Reporter:
         self._shipped: dict[bytes, _Awaited] = {}  # ... and other readings
         self._safe: list[Reading] = []  # in the office, which the ledger has yet to learn
         self._fill: float | None = None
-        self._account = Account(self._own, self._relay.parcel_bytes)
+        self._account, self._disk = Account(self._own, self._relay.parcel_bytes), disk
+        self._wave = math.inf  # of its route, as news was last sent
         self._owed: set[bytes] = set()  # the codes of the news that its lease depends on
         self._departures = Departures(self._own, model)
         self._departed: dict[Reading, bool] = {}  # that have yet to be hurried
@@ -120,7 +122,11 @@ class Reporter:
             self._news.clear()
             self._shipped.clear()
             self._owed.clear()
+        if not -math.inf < self._now_s <= now_s:
             self._account = Account(self._own, relay.parcel_bytes)
+            self._account.load(self._disk)
+            for parcel in self._account.restate(now_s):
+                self._note_news(parcel, may_bar=True, is_urgent=False)
         self._now_s = now_s
         if self._is_on or relay.gradient.height:
             self._is_on = True
@@ -132,8 +138,9 @@ class Reporter:
         self._settle(self._receipts, self._released, ledger)
         self._receipts = []
         self._restate()
+        self._account.save(self._disk)
         if relay.gradient.height:
-            self._send_news()
+            self._send_news(-relay.gradient.height[0])
             self._reports.send(self._state(output), self._budget.is_busy, self._rounds.number)
             self._send_readings(ledger)
             self._probe_uplink(output)
@@ -180,7 +187,7 @@ class Reporter:
         is_due = account.serial and self._now_s >= ((account.begun_s + RESTATE_S) // period_s + 1 / 3) * period_s
         if is_due or len(self._owed) > MOST_AWAITED + 2 * len(account):
             if not self._owed:
-                account.drop_past(self._departures.holds)
+                account.drop_past(self._now_s, self._departures.holds)
             self._owed.clear()
             readings = parcels.pack_readings(list(account.readings), self._relay.parcel_bytes)
             for parcel in *account.restate(self._now_s), *readings:
@@ -189,9 +196,10 @@ class Reporter:
     def _note_gap(self) -> None:
         self._gap_rounds = sorted({*self._gap_rounds[:1], *(self._rounds.number + rounds for rounds in GAP_ROUNDS)})
 
-    def _send_news(self) -> None:
+    def _send_news(self, wave: int) -> None:
+        has_returned, self._wave = wave > self._wave + RETURN_WAVES, wave
         for code, each in self._news.items():
-            if self._now_s >= each.due_s:
+            if has_returned or self._now_s >= each.due_s:
                 self._relay.post(each.parcel, each.rank)
                 each.rank, each.due_s = max(each.rank, PROMPT), self._now_s + each.wait_s
                 if code not in self._owed:
