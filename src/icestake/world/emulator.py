@@ -156,6 +156,8 @@ class Emulator:
         if not len(stakes):
             return Wakes(stakes, t_s, t_s, [], [], [])
         running = ~conditions.out(STOPPED, stakes, t_s, t_s)
+        if not running.all():
+            wakeups.miss(stakes[~running], t_s[~running])
         if self.batteries and self._power:
             running &= t_s < self.batteries.flat_s[stakes]
             self.batteries.awake_s[stakes] += running * self._power.wake_s

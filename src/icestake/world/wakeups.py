@@ -24,6 +24,7 @@ class Wakeups:
         self.was_asked = np.zeros(len(keys), bool)  # whether its last wake was at an instant of its own
         self.patterns = Patterns(len(keys))
         self._asked_s = np.full(len(keys), np.inf)
+        self._due_s = np.full(len(keys), np.inf)  # as it asked, before anything roused it
         self._last_s = np.full(len(keys), np.nan)  # unless that was in its slot, and it gave no `Sleep`
         self._sleeps: dict[int, tuple[float, float, Sleep]] = {}  # with the true time and the timer of its wake
 
@@ -53,7 +54,7 @@ class Wakeups:
         self.patterns.set(stake, sleep.wake_on)
         latest_s = t_s + dozing.longest_sleep_s(self._round_s) - _ROUNDING_S
         due_s = min(self._true_s(stake, dozing.due_s(sleep, timer_s, self._round_s), t_s), latest_s)
-        self._asked_s[stake] = due_s
+        self._asked_s[stake] = self._due_s[stake] = due_s
         return min(math.ceil(due_s), latest_s) if due_s > t_s + 2 * self._round_s else due_s  # whole seconds pack well
 
     def rouse(self, stake: int, at_s: float) -> None:
@@ -63,8 +64,15 @@ class Wakeups:
             roused_s = dozing.roused_s(sleep, timer_s + (at_s - t_s) * self._rates[stake], self._round_s)
             self._asked_s[stake] = min(self._asked_s[stake], self._true_s(stake, roused_s, at_s))
 
+    def miss(self, stakes: np.ndarray, t_s: np.ndarray) -> None:
+        """These wakes were not run. One whose own instant could pass before its next slot still wakes then."""
+        due_s = self._due_s[stakes]
+        is_near = (t_s < due_s) & (due_s < t_s + self._round_s * (1 + 1 / SLOTS))
+        self._asked_s[stakes[is_near]], self._last_s[stakes[is_near]] = due_s[is_near], t_s[is_near]
+
     def forget(self, stake: int) -> None:
         """Its computer has stopped or restarted."""
+        self._due_s[stake] = np.inf
         if self._asked_s[stake] < math.inf:
             self._asked_s[stake], self._last_s[stake], self.patterns.are_set[stake] = np.inf, np.nan, False
 

@@ -24,6 +24,8 @@ from icestake.record.check import check_runs
 from icestake.record.tables import write_part
 from icestake.stake.ledger.disk import Changes
 from icestake.stake.ports import Ellipse, Estimate, Output, Pattern, Sleep, Window, address
+from icestake.world.emulator import Emulator
+from icestake.world.schedule import SLOTS
 from tests.engines.sim.test_run import Diarist, table
 from tests.world.support import DEFAULTS, every_fault, fault, field, make, pairs
 
@@ -330,3 +332,17 @@ def test_sleepers_give_the_same_record_on_any_number_of_workers_and_through_a_st
         records.append([table(run, name) for name in ("estimates", "traffic", "energy")])
     assert records[0] == records[1] == records[2]
     assert 0 < sum(row["wh"] >= 0.05 for row in records[0][2] if row["t_s"] == 1200) < 120
+
+
+def test_a_stake_that_is_roused_into_a_pause_still_wakes_when_it_said(tmp_path):
+    scenario = make(tmp_path, pairs(20, 50), duration_s=600, fault=[fault("pause", 130, 100)])
+    world, due_s, woke_s = Emulator(scenario, np.zeros(40, int), 0), 245.0, {}
+    for step in range(10 * SLOTS):
+        woken = world.wake(step)
+        for row, t_s in zip(woken.rows.tolist(), woken.t_s.tolist(), strict=True):
+            if t_s < 60:
+                world.rest(row, t_s, t_s, Sleep(due_s), 0)
+                world.rouse(row, 135.0)
+            else:
+                woke_s.setdefault(row, t_s)
+    assert len(woke_s) == 40 and 230 <= min(woke_s.values()) <= max(woke_s.values()) <= due_s + 0.1
