@@ -1,7 +1,9 @@
 """The `icestake` command. Each subcommand is the `command` of the module that bears its name."""
 
 import importlib
+import os
 import pkgutil
+import sys
 from typing import Any
 
 import click
@@ -11,6 +13,14 @@ from icestake.errors import UserError
 
 class Commands(click.Group):
     """Imports a subcommand only when it is asked for."""
+
+    def main(self, *args: Any, **kwargs: Any) -> Any:
+        """A standard stream that is closed gets the null device, or else a run's own file would get its number."""
+        for name, mode in (("stdin", "r"), ("stdout", "w"), ("stderr", "w")):
+            if getattr(sys, name) is None:
+                os.set_inheritable(null := os.open(os.devnull, os.O_RDWR), True)
+                setattr(sys, name, os.fdopen(null, mode))
+        return super().main(*args, **kwargs)
 
     def list_commands(self, ctx: click.Context) -> list[str]:
         return sorted(module.name for module in pkgutil.iter_modules(__path__) if not module.name.startswith("_"))

@@ -3,6 +3,8 @@ import sys
 
 import pytest
 
+from tests.world.support import DEFAULTS, field, write
+
 CHATTER = """
 import sys
 from tqdm import tqdm
@@ -45,3 +47,10 @@ with console.operator_log(Path(sys.argv[1])), open(os.devnull, "wb") as other:
 def test_a_forked_process_is_heard_in_the_log_and_writes_into_none_of_its_own_sockets(tmp_path):
     subprocess.run([sys.executable, "-c", FORKED, tmp_path], check=True)
     assert "from the child" in (tmp_path / "host.log").read_text()
+
+
+def test_a_run_needs_no_stderr(tmp_path):
+    scenario = write(tmp_path, [stake | {"vx_m_per_day": 0} for stake in field(4)], DEFAULTS, duration_s=180)
+    command = [sys.executable, "-m", "icestake", "run", scenario, "--out", tmp_path / "run"]
+    subprocess.run(["sh", "-c", '"$@" 2>&-', "sh", *command], check=True, timeout=600)
+    assert (tmp_path / "run" / "finished").exists()
