@@ -65,17 +65,20 @@ def test_the_report_is_the_same_in_any_spans_and_shards(tmp_path, monkeypatch, r
 
 
 def test_memory_does_not_grow_with_the_stake_rounds(tmp_path, monkeypatch):
-    monkeypatch.setattr(spans, "SPAN_STAKE_ROUNDS", 4000)
+    """Each round's totals and parts take about 430 bytes, so there are enough stakes for those not to count."""
+    stakes, peaks = 500, []
+    monkeypatch.setattr(spans, "SPAN_STAKE_ROUNDS", 20 * stakes)
     monkeypatch.setattr(check, "KEPT_STAKE_ROUNDS", 0)
-    peaks = []
     for rounds in (100, 500):
-        (run,) = Planted(tmp_path / str(rounds), stakes=200, rounds=rounds).write(lambda *_: None)
-        with RecordWriter(run, "in-order", flush_rows=4000) as writer:
-            for number, i in itertools.product(range(rounds), range(200)):
+        (run,) = Planted(tmp_path / str(rounds), stakes=stakes, rounds=rounds).write(lambda *_: None)
+        with RecordWriter(run, "in-order", flush_rows=20 * stakes) as writer:
+            for number, i in itertools.product(range(rounds), range(stakes)):
                 writer.estimate(60.0 * number + 30, f"s{i}", disc(i))
                 writer.traffic(60.0 * number + 30, f"s{i}", 100)
+        if not peaks:
+            check_runs(run, central=False)  # what a first call loads would hide growth
         tracemalloc.start()
         assert check_runs(run, central=False).holds
         peaks.append(tracemalloc.get_traced_memory()[1])
         tracemalloc.stop()
-    assert peaks[1] - peaks[0] < 2 * 400 * 200  # bytes
+    assert peaks[1] - peaks[0] < 2 * 400 * stakes  # bytes
