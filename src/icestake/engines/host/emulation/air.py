@@ -6,11 +6,13 @@ import numpy as np
 
 from icestake.engines.handhelds import Handhelds
 from icestake.engines.host.disk_full import with_room
+from icestake.engines.host.pace import STALE_ROUNDS
 from icestake.engines.host.share import Share
 from icestake.engines.host.transport.packets import WHOLE_BYTES
 from icestake.record.handhelds import HandheldLog
 from icestake.record.writer import RecordWriter
 from icestake.world.emulator import Emulator, Wakes
+from icestake.world.schedule import SLOTS
 from icestake.world.transmissions import HEADER, Transmissions
 
 _NOBODY = -1
@@ -32,7 +34,9 @@ class Air:
         self._silent_hosts = silent_hosts
         sent = Transmissions.from_bytes(heard)
         self.world.hear(sent)
-        self._unrouted += [each.to_bytes() for each in self.handhelds.step(step, sent)]
+        oldest_s = (step / SLOTS - STALE_ROUNDS) * self._share.scenario.round_s
+        fresh = sent.take(sent.headers["start_s"] >= oldest_s)
+        self._unrouted += [each.to_bytes() for each in self.handhelds.step(step, fresh)]
         return self.world.wake(step)
 
     def measure(self, rows: np.ndarray, t_s: np.ndarray, asked: list[list[int]]) -> list[list[float | None]]:

@@ -245,13 +245,14 @@ class EmulatorProcess:
     def answered(self, member: StakeHandle, ticket: int, row: Row | None, details: dict[str, object]) -> None:
         """An estimate that is not yet in the record is synced now, without waiting for the rest of its slot.
 
-        That of a sleeping stake is carried forward to the present.
+        That of a sleeping stake is carried forward to the present, or to its next wake if it is late for that.
         """
         if any(row == member.row for row, _, _ in self._spoken):
             self._record.commit()
-        if (t_s := member.published_s) is not None and row and t_s < self._step_s <= member.promised_s:
+        if (t_s := member.published_s) is not None and row and t_s < self._step_s and t_s < member.promised_s:
+            until_s = min(self._step_s, member.promised_s)
             bound_m_per_s = self._share.scenario.sheet.terrain.max_speed_m_per_day / DAY_S
-            t_s, row = self._step_s, Estimate._make(row).carried(self._step_s - t_s, bound_m_per_s)
+            t_s, row = until_s, Estimate._make(row).carried(until_s - t_s, bound_m_per_s)
         next_s = None if math.isnan(member.promised_s) else member.promised_s
         self._supervisor.send("answered", ticket, t_s, row, details | {"next_s": next_s})
 
