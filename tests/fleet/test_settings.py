@@ -21,6 +21,7 @@ from icestake.world.scenario import load_scenario
 from icestake.world.settings import MIN_PAYLOAD_BYTES
 from tests.fleet.test_provision import provision
 from tests.fleet.test_rehearsal import survey
+from tests.open_bugs.marks import expect_failure
 
 KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))
 PUBLIC = KEY.public_key().public_bytes_raw()
@@ -309,3 +310,23 @@ def test_a_stake_that_lost_its_notice_in_a_storm_asks_as_soon_as_it_hears_frames
         listened = wiped.must_listen
         assert converse(clock, 25, wiped, holder)[0] == {BOUND: 6} and listened and not wiped.must_listen
         next(fleet.glob("S1/*.notice")).unlink()
+
+
+def test_a_restored_folder_that_gets_two_numbers_ahead_undoes_nothing(fleet, request):
+    (load, _), clock = two_stakes(fleet), Clock()
+    clock.t_s = 3 * 86400.0
+    updates = Updates(load, clock, [fleet])
+    assert converse(clock, 1, updates) == [{BOUND: 6}]
+    (fleet / "settings-0001.notice").unlink()
+    assert all(settings(fleet, "gps.interval_s=300").exit_code == 0 for _ in range(3))
+    expect_failure(request, "a notice shows its history only one number back")
+    assert BOUND in converse(clock, 1, updates)[0]
+
+
+def test_a_stake_that_loses_its_folder_while_cut_off_keeps_the_settings_in_force(fleet, request):
+    (load, _), clock = two_stakes(fleet), Clock()
+    clock.t_s = 3 * 86400.0
+    assert converse(clock, 1, Updates(load, clock, [fleet])) == [{BOUND: 6}]
+    next(fleet.glob("S1/*.notice")).unlink()
+    expect_failure(request, "it has the inputs of a new stake in a fleet that has had no notice")
+    assert converse(clock, 1, Updates(load, clock)) == [{BOUND: 6}]

@@ -23,7 +23,19 @@ def planted_in_turn(folder, faults):
 
 @pytest.mark.parametrize(
     ("wrong", "step_s", "restarts"),
-    [(1, YEAR_S, False), (1, 3600, False), (1, -1800, False), (3, DAY_S, False), (1, YEAR_S, True)],
+    [
+        (1, YEAR_S, False),
+        (1, 3600, False),
+        (1, -1800, False),
+        (3, DAY_S, False),
+        (1, YEAR_S, True),
+        pytest.param(
+            5,
+            DAY_S,
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="five clocks make a time sure"),
+        ),
+    ],
 )
 def test_sound_clocks_outvote_the_wrong_ones_that_were_planted_first(tmp_path, wrong, step_s, restarts):
     faults = [during("clock", 0, None, NAMES[:wrong], step_s=step_s)] + [during("crash", 47, 1, NAMES[:2])] * restarts

@@ -15,7 +15,7 @@ from icestake.world.document import read_bytes
 log = logging.getLogger(__name__)
 
 LEAST_BYTES = 16
-_TAG_BYTES = 8
+_TAG_BYTES, _DATE_BYTES = 8, 2  # so much of a tag may depend on the period. A wrong guess at it uses the frame up
 _COUNTER = struct.Struct("<IH")  # a series, which its sender draws at random, and the frame's number in it
 SIGNATURE_BYTES = _COUNTER.size + _TAG_BYTES  # of a radio frame
 _SERIES_FRAMES = 1 << 16
@@ -68,19 +68,21 @@ class Signer:
                 saved = _COUNTER.iter_unpack(path.read_bytes())
                 self._windows = {series: ReplayWindow(_WINDOW, highest) for series, highest in saved}
 
-    def sign(self, payload: bytes) -> bytes:
+    def sign(self, payload: bytes, period: int | None = None) -> bytes:
+        """Without a period, the frame holds at any time."""
         if not self._secret:
             return payload
         if not (number := self._sent % _SERIES_FRAMES):
             self._series = secrets.randbits(32)
         self._sent += 1
-        return self._tagged(payload + _COUNTER.pack(self._series, number))
+        return self._tagged(payload + _COUNTER.pack(self._series, number), period)
 
     def take(self, frame: bytes) -> bytes | None:
         """The payload, or None if this frame was taken before. Raises `ValueError` unless `sign` made it."""
         if not self._secret:
             return frame
-        if len(frame) <= SIGNATURE_BYTES or not hmac.compare_digest(self._tagged(frame[:-_TAG_BYTES]), frame):
+        undated = self._tagged(frame[:-_TAG_BYTES])[:-_DATE_BYTES]
+        if len(frame) <= SIGNATURE_BYTES or not hmac.compare_digest(undated, frame[:-_DATE_BYTES]):
             raise ValueError("its frame is not signed with this survey's secret")
         series, number = _COUNTER.unpack_from(frame, len(frame) - SIGNATURE_BYTES)
         if not (window := self._windows.get(series) or ReplayWindow(_WINDOW)).take(number):
@@ -90,6 +92,11 @@ class Signer:
         if len(self._windows) > _MOST_SERIES:
             del self._windows[next(iter(self._windows))]
         return frame[:-SIGNATURE_BYTES]
+
+    def is_current(self, frame: bytes, period: int) -> bool:
+        """For a frame that was taken: whether it holds at any time, or was signed in about that period."""
+        periods = None, period, period - 1, period + 1
+        return not self._secret or any(self._tagged(frame[:-_TAG_BYTES], each) == frame for each in periods)
 
     def save(self) -> None:
         """Call it before acting on what was taken. A stake whose disk fails goes on hearing its neighbours."""
@@ -102,5 +109,7 @@ class Signer:
                     log.warning("cannot write to %s (%s); after a restart, recorded frames may pass", self._path, error)
                 self._is_failing = True
 
-    def _tagged(self, data: bytes) -> bytes:
-        return data + hmac.digest(self._secret, data, "sha256")[:_TAG_BYTES]
+    def _tagged(self, data: bytes, period: int | None = None) -> bytes:
+        digest = hmac.digest(self._secret, data, "sha256")
+        date = b"" if period is None else hmac.digest(digest, b"%d" % period, "sha256")[:_DATE_BYTES]
+        return data + digest[: _TAG_BYTES - len(date)] + date

@@ -40,7 +40,8 @@ class Stake:
         self._answers = Answers(config.sheet, config.round_s, self._clock.now_s < FIRST_BOOT_ROUNDS * config.round_s)
         self._altitude_m: float | None = None  # by a live altimeter
         self._budget = Budget(self._answers.radio, config.round_s, self._clock.budget_s, self.address)
-        self._halt = Halt(model, self._budget, survey_seed(model, config.survey))
+        self.seed = survey_seed(model, config.survey)
+        self._halt = Halt(model, self._budget, self.seed)
         self._duplicates = Duplicates(config.sheet.radio)
         self._stride, self._round = Stride(config.round_s), 0
         is_restart = self._clock.now_s >= FIRST_BOOT_ROUNDS * config.round_s
@@ -55,6 +56,10 @@ class Stake:
     @property
     def now_s(self) -> float:
         return self._clock.now_s
+
+    @property
+    def clock(self) -> Timekeeper:
+        return self._clock
 
     @property
     def neighbours(self) -> Neighbours:

@@ -164,3 +164,14 @@ def test_a_submission_outlasts_the_death_of_one_end_and_a_wipe_of_the_other_an_h
     net.wipe(left := net.nodes[1 - dead])
     net.run(50)
     assert is_confirmed and "tape" in {reading.key for reading in left.disk}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="measured readings are copied only after 22 hours")
+def test_a_measured_reading_outlasts_the_death_of_one_end_and_a_wipe_of_the_other_two_hours_later():
+    net = with_history(TRIANGLE, 10)
+    left, dead, _ = net.nodes
+    dead.silent, readings = True, set(left.held(dead))
+    net.run(120)
+    net.wipe(left)
+    net.run(50)
+    assert elsewhere(net, readings, dead)

@@ -8,6 +8,7 @@ from collections import deque
 from collections.abc import Sequence
 
 from icestake.engines.device.clock import Clock
+from icestake.engines.device.dating import Dating
 from icestake.engines.device.port import Port
 from icestake.engines.device.sleep_lines import Hold, pack_sleep, pack_windows
 from icestake.engines.secret import Signer
@@ -84,6 +85,7 @@ class Radio:
         self.is_holding = self._is_greeted = False  # it was sent `SLEEP`; it was sent `ADDR`, and has not answered
         self.is_asleep = self.has_called = False  # since that `SLEEP` it has said `ASLEEP`; and `WAKE`
         self.volts: float | None = None
+        self.dating: Dating | None = None  # while a stake runs
         self.bad_lines = 0
         self.answers = 0  # to others' ranging, that the stake must pay for
         self._radios_count: int | None = None
@@ -165,8 +167,16 @@ class Radio:
         self._awaited.clear()
         return self._results
 
-    def send(self, payload: bytes) -> None:
-        self._hand_over(len(payload) + self._sheet.radio.frame_overhead_bytes, "SEND", self._signer.sign(payload).hex())
+    def send(self, payload: bytes, is_dated: bool = True) -> None:
+        frame = self._signer.sign(
+            payload, self.dating.period(self._clock.timer_s()) if self.dating and is_dated else None
+        )
+        self._hand_over(len(payload) + self._sheet.radio.frame_overhead_bytes, "SEND", frame.hex())
+
+    def _may_pass(self, signed: bytes, frame: Frame) -> bool:
+        if not (dating := self.dating):
+            return True
+        return self._signer.is_current(signed, dating.period(frame.t_s)) or dating.is_harmless(frame)
 
     def _hand_over(self, size_bytes: int, *fields: object) -> bool:
         if is_allowed := self.port.is_open and self.meter.allows(self._clock.timer_s(), size_bytes):
@@ -194,8 +204,9 @@ class Radio:
                     raise ValueError("its age or its length is impossible")
                 self.unsigned += 1
                 payload, self.unsigned = self._signer.take(frame), 0
-                if payload:
-                    self._frames.append(Frame(self._clock.timer_s() - int(held_ms) / 1000, payload))
+                heard_s = self._clock.timer_s() - int(held_ms) / 1000
+                if payload and self._may_pass(frame, Frame(heard_s, payload)):
+                    self._frames.append(Frame(heard_s, payload))
             case ["RANGED", number, peer, range_m]:
                 if range_m and not math.isfinite(float(range_m)):
                     raise ValueError("the range is no number")

@@ -17,6 +17,7 @@ from icestake.engines.device.altimeter import Altimeter
 from icestake.engines.device.battery import Battery
 from icestake.engines.device.clock import Clock
 from icestake.engines.device.config import Config, load_config
+from icestake.engines.device.dating import Dating
 from icestake.engines.device.disk import own_disk
 from icestake.engines.device.gps import Receiver
 from icestake.engines.device.outlets import Outlets
@@ -77,7 +78,8 @@ def _run_until_changed(updates: Updates, clock: Clock, publish: Publish | None, 
             altimeter = Altimeter(port, config.told, clock)
         listener = stack.enter_context(control_socket.listening(disk.path))
         signer = Signer(secret, disk.path.with_suffix(".heard"))
-        station = Station(config, clock, Radio(radio_port, config.told, clock, signer), receiver, listener, altimeter)
+        radio = Radio(radio_port, config.told, clock, signer)
+        station = Station(config, clock, radio, receiver, listener, altimeter)
         station.upkeep = partial(put_back, stack, config, disk)
         station.count_syncs = lambda: disk.syncs
         station.outlets = Outlets(config, clock.speedup)
@@ -86,6 +88,7 @@ def _run_until_changed(updates: Updates, clock: Clock, publish: Publish | None, 
 
         def make_stake(now_s: float) -> Stake:
             station.follow(updates, (stake := Stake(fitting_its_disk(config, disk), disk, now_s)).lend)
+            radio.dating = Dating(stake.clock, stake.seed, station.booted_s)
             return stake
 
         station.live(make_stake, publish)
@@ -114,7 +117,7 @@ class Station:
         self._status = Status(config, clock, radio, receiver, altimeter)
         self._stake: StakeLike | None = None
         self._updates: tuple[Updates, Callable[[int], bool]] | None = None
-        self._booted_s, self._polled_s = 0.0, clock.timer_s()
+        self.booted_s, self._polled_s = 0.0, clock.timer_s()
         self._rest = Rest(config, clock, radio, partial(self._poll, takes_requests=True), self._resume)
         self.count_syncs: Callable[[], int] = int  # of the stake's disk, so far
         self._syncs, power = 0, config.told.sheet.power
@@ -141,7 +144,7 @@ class Station:
     def live(
         self, make_stake: Callable[[float], StakeLike], publish: Callable[[control_socket.Message], None] | None
     ) -> None:
-        now_s, self._booted_s = self._clock.now_s(), self._clock.timer_s()
+        now_s, self.booted_s = self._clock.now_s(), self._clock.timer_s()
         self._stake = stake = make_stake(now_s)
         self._poll(0.0, takes_requests=True)  # opens the ports
         self._rest.begin()
@@ -169,7 +172,7 @@ class Station:
             stake.read_gauges(Gauges(self._altimeter.altitude_m if self._altimeter else None, radio.answers))
         # Its neighbours take a live altitude on trust, so without one the stake keeps off the air and widens.
         is_off_air = bool(self._altimeter and self._altimeter.is_overdue)
-        peers = stake.listen(now_s, [] if is_off_air else frames, fixes, timer_s - self._booted_s)
+        peers = stake.listen(now_s, [] if is_off_air else frames, fixes, timer_s - self.booted_s)
         # After a stall, a range would bear an old time, and bytes paid for long ago could crowd a later hour.
         stalled_s = -math.inf if is_off_air else timer_s + MOST_RANGING_S + QUEUE_S
         until_s = min(clock.timer_s() + min(RANGING_SHARE * round_s, MOST_RANGING_S), stalled_s)
@@ -183,7 +186,7 @@ class Station:
         output = stake.speak(radio.take_ranges())
         for payload in (*output.payloads, *notices):
             if clock.timer_s() <= stalled_s:
-                radio.send(payload)
+                radio.send(payload, is_dated=payload not in notices)  # a notice must reach any clock and release
         radio.allow(output.answers)
         self._lie_down(timer_s, output.sleep, output.relay_on)
         self._status.take(timer_s, output)
@@ -201,16 +204,16 @@ class Station:
             sleep = sleep._replace(wake_on=sleep.wake_on + PIECES * bool(self._config.office_key))
             if self._updates and self._updates[0].must_listen:
                 sleep = sleep._replace(listen=None)
-        self._rest.take(sleep, relay_on, timer_s, self._booted_s)
+        self._rest.take(sleep, relay_on, timer_s, self.booted_s)
         if self._battery:
             before, self._syncs = self._syncs, self.count_syncs()
             sent_bytes, syncs = self._radio.meter.total_bytes, self._syncs - before
-            self._battery.take(timer_s - self._booted_s, sleep, sent_bytes, syncs, self._rest.suspended_s)
+            self._battery.take(timer_s - self.booted_s, sleep, sent_bytes, syncs, self._rest.suspended_s)
 
     def _relay(self, stake: Relaying, frames: list[Frame]) -> None:
         now_s, timer_s = self._clock.now_s(), self._clock.timer_s()
         dated = [each._replace(t_s=each.t_s + now_s - timer_s) for each in frames]
-        for payload in stake.relay(now_s, dated, timer_s - self._booted_s):
+        for payload in stake.relay(now_s, dated, timer_s - self.booted_s):
             if self._clock.timer_s() <= timer_s + QUEUE_S:
                 self._radio.send(payload)
         if self._battery:

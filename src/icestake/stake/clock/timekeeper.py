@@ -45,6 +45,10 @@ _STATEMENT_SIZES = {wire.SECTION_BYTES + size for size in CLAIM_SIZES}
 _STEP_S = 0.005  # clock and timer are not read at quite the same moment
 
 
+def _is_statement(message: wire.Message) -> bool:
+    return len(message.body) in _STATEMENT_SIZES and message.body[0] == wire.TIME
+
+
 class Timekeeper:
     """In each wake: `wake`, `agreeing`, `settle`, then `refill`; and `vouch` for the estimate."""
 
@@ -183,7 +187,7 @@ class Timekeeper:
             for each in messages
             if (each.tick - each.t_s / tick_s + TOLERANCE_TICKS) % wire.TICKS <= width or not each.tick
         ]
-        if stating := [each for each in kept if len(each.body) in _STATEMENT_SIZES and each.body[0] == wire.TIME]:
+        if stating := list(filter(_is_statement, kept)):
             turns_off = {each.sender for each in stating if not self._has_the_whole_time(each, len(messages))}
             kept = [each for each in kept if each.sender not in turns_off]
         if self._poll.clocks < MOST_CLOCKS:
@@ -196,6 +200,11 @@ class Timekeeper:
         if len(kept) < len(messages):
             self._dispute(set(messages).difference(kept), len(messages))
         return kept
+
+    def shows_if_wrong(self, message: wire.Message) -> bool:
+        """Whether `agreeing` would surely hold it back if it were of a far other time."""
+        ticks = math.remainder(message.tick - message.t_s / self._tick_s, wire.TICKS)
+        return bool(message.tick) and (abs(ticks) > 2 * NEAR_TICKS or _is_statement(message))
 
     def settle(self) -> bool:
         """True if another time has won. All that the stake holds in the old time is then void."""
