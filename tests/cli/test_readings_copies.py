@@ -4,6 +4,7 @@ import csv
 import itertools
 import json
 import shutil
+from pathlib import Path
 
 import pytest
 from click.testing import CliRunner
@@ -283,3 +284,11 @@ def test_a_key_that_names_two_readings_is_named_and_both_are_listed(survey):
     disk.close()
     result, held = survey.readings(*runs)
     assert "'0-1' names more than one reading" in result.stderr and "0-1" in held["s0"] & held["s1"]
+
+
+@pytest.mark.parametrize("names", [["run0", "run1"], ["run1"]])
+def test_hosts_of_release_0_9_0_are_accounted_for_without_counts_or_signs_of_life(survey, names):
+    shutil.unpack_archive(Path(__file__).parents[1] / "cases/release-0.9.0/two-stopped-hosts.tar.xz", survey.folder)
+    result, held = survey.readings(*(runs := [survey.folder / name for name in names]))
+    assert (result.exit_code, sum(map(len, held.values())), "tape" in held["s0"]) == (0, 22, True)
+    assert CliRunner().invoke(main, ["status", *map(str, runs)]).exit_code == 0
