@@ -7,7 +7,6 @@ from os import PathLike
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, TypeAlias
 
-import numpy as np
 import pyarrow as pa
 import shapely
 
@@ -20,6 +19,7 @@ from icestake.field.crevasses.inventory import Crevasse
 from icestake.field.gis.avoid import read_avoided
 from icestake.field.ground import KINDS, Ground, Hazard
 from icestake.field.lasting_route import lasting_route
+from icestake.field.links.acks import acknowledged
 from icestake.field.routing.route import MARGIN_M, NoRouteError, beside_stake, route_through
 from icestake.field.shapes import region_polygons
 from icestake.field.survey import STATES, Moment, Survey
@@ -193,10 +193,7 @@ class Snapshot:
     @cached_property
     def readings(self) -> pa.Table:
         """Each one that was acknowledged by then, once, by link and time."""
-        links, ids = self.moment.survey.links, pa.array(self.moment.survey.record.names, pa.string())
-        link = links.link_of(rows := np.flatnonzero(links.known_s <= self.t_s))
-        ends = {"a": ids.take(links.a[link]), "b": ids.take(links.b[link])}
-        return pa.table(ends | {"t_s": links.t_s[rows], "range_m": links.range_m[rows], "count": links.results[rows]})
+        return acknowledged(self.moment.survey.record, self.t_s)
 
     @property
     def crevasses(self) -> list[Crevasse]:

@@ -4,12 +4,16 @@ import sys
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
+import numpy as np
 import pytest
 import shapely
 from click.testing import CliRunner
 
 import icestake
+from benchmarks import staged
 from icestake.cli import main
+from icestake.record.writer import RecordWriter
+from tests.field.support import write
 
 EXAMPLE = Path(__file__).parents[2] / "examples" / "first_route.py"
 
@@ -93,3 +97,16 @@ def test_a_sim_without_workers_leaves_no_folder(tmp_path):
     with pytest.raises(icestake.UserError, match="one worker"):
         icestake.simulate("demo", tmp_path / "run", workers=-1)
     assert not any(tmp_path.iterdir())
+
+
+def test_a_snapshot_has_every_submitted_reading_once_and_as_it_was_given(tmp_path):
+    xy = staged.grid(3, 3, np.random.default_rng(1))
+    run = write(tmp_path, lambda hour: xy, 10)
+    radioed = icestake.open_run(run).at("12h").readings.to_pylist()
+    taped = [("S1", "S0", "tape 0", 45.123), *(("S3", "S4", f"tape {n}", 44 + n / 1000) for n in range(8))]
+    with RecordWriter(run, "crew") as writer:
+        for number, (a, b, key, range_m) in enumerate(taped * 2):
+            writer.ack(8 * 3600 + 600 * number, a, key, a, b, range_m)
+    rows = icestake.open_run(run).at("12h").readings.to_pylist()
+    assert [(row["a"], row["b"], row["reading"], row["range_m"]) for row in rows if row not in radioed] == taped
+    assert len(rows) == len(radioed) + len(taped)

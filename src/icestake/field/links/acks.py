@@ -54,6 +54,16 @@ def read_histories(record: Record, held: pa.Table | None = None, kept: Kept = NO
     return collate(batches)
 
 
+def acknowledged(record: Record, until_s: float) -> pa.Table:
+    """Each reading that was acknowledged by then, once and unchanged, by link and time. A history has only some."""
+    acks, same = record.table("acks").filter(pc.field("t_s") <= until_s), ["a", "b", "reading", "range_m", "count"]
+    acks = acks.group_by(same, use_threads=False).aggregate([("t_s", "min")])
+    t_s = np.fmin(_times_taken(acks["reading"]), acks["t_s_min"].to_numpy())
+    a, b = (record.places(acks[end]) for end in "ab")
+    readings = acks.append_column("t_s", pa.array(t_s)).select(["a", "b", "t_s", "range_m", "count", "reading"])
+    return readings.take(np.lexsort((t_s, np.maximum(a, b), np.minimum(a, b))))
+
+
 def _parse(record: Record, acks: pa.Table) -> _Parsed:
     a, b = (record.places(acks[end]) for end in "ab")
     t_s, range_m = _times_taken(acks["reading"]), acks["range_m"].to_numpy()
