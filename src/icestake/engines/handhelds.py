@@ -20,7 +20,7 @@ if TYPE_CHECKING:
     from icestake.stake.hazard_map.handheld import Handheld
     from icestake.stake.schedule.visitor import Visitor
 
-MOST_VISITORS = 256  # that are remembered; the oldest is dropped first
+MOST_VISITORS = 256  # that are remembered; the one that was asked for longest ago is dropped first
 _ANSWER_STEPS = 2  # from a guest's first word until other shares' frames reach it
 
 
@@ -70,11 +70,12 @@ class Handhelds:
 
     def visit(self, name: str, x: float, y: float, rounds: int) -> tuple[float, Chart] | None:
         """Switches a handheld on for so many rounds. Call it again until it gives the time and the chart."""
-        if name not in self._visitors:
+        team = self._visitors.pop(name, None) or _Team(HandheldTable(id=name, x=x, y=y), rounds)
+        if not team.result:
             if len(self._visitors) >= MOST_VISITORS:
                 del self._visitors[next(iter(self._visitors))]
-            self._visitors[name] = _Team(HandheldTable(id=name, x=x, y=y), rounds)
-        return self._visitors[name].result
+            self._visitors[name] = team
+        return team.result
 
     def close(self) -> None:
         self._log.flush()

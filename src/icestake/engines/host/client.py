@@ -28,6 +28,7 @@ KEY_BYTES = 128  # what a stake takes
 ASK_PATIENCE = (5.0, 1.5)  # by default a client waits for this many seconds or rounds, whichever is longer
 SUBMIT_PATIENCE = (20.0, 40.0)
 COLLECT_PATIENCE = (300.0, 0.0)
+_REFUSALS = {error.exit_code: error for error in (CollectFirstError, LaterError)}
 _LAUNCH_S = 2.0  # a host that was launched just now makes its folder within this
 _REPEAT_S = (0.02, 0.5)  # the first and the longest pause between requests
 
@@ -134,8 +135,7 @@ def _call(run: Path, request: Message, timeout_s: float | None, patience: tuple[
             if "done" in reply:
                 return reply["done"]
             if "refused" in reply:
-                is_full = reply.get("exit_code") == CollectFirstError.exit_code
-                raise (CollectFirstError if is_full else UserError)(reply["refused"])
+                raise _REFUSALS.get(reply.get("exit_code"), UserError)(reply["refused"])
             cause = reply["waiting"] or cause or "the host is too busy to get an answer from the stake"
             if timeout_s is None:
                 limit_s = max(limit_s, patience[1] * reply["round_wall_s"])

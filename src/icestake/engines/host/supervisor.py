@@ -87,8 +87,8 @@ class _Emulator:
     def guard(self, t_s: float, readings: list[Row]) -> None:
         self._boss.acks.guard(t_s, list(map(Reading._make, readings)))
 
-    def collected(self, call: int, counts: dict[str, int]) -> None:
-        self._boss.desk.dispatch.collected(call, counts)
+    def collected(self, counts: dict[str, int]) -> None:
+        self._boss.desk.dispatch.collected(counts)
 
     def charted(self, call: int, result: tuple[float, Chart] | None) -> None:
         self._boss.desk.visitors.charted(call, result)

@@ -1,6 +1,7 @@
 """The host's side of `collect`: it sends out the crew of every emulator of every host, and adds up their reports.
 
 The client's repeated requests drive the retries. A host that restarts meanwhile forgets the call, and starts it anew.
+One visit is made at a time, and all calls that come meanwhile share the next.
 """
 
 import logging
@@ -11,9 +12,11 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from icestake.engines.host.client import Message
+from icestake.engines.host.control.calls import Calls
 from icestake.engines.host.share import Share
 from icestake.engines.host.transport.network import Network
 from icestake.engines.host.transport.packets import Kind
+from icestake.errors import LaterError
 
 log = logging.getLogger(__name__)
 
@@ -21,17 +24,25 @@ COUNTS = ("stakes", "readings", "absent", "failed")
 _CALL = struct.Struct("<Q")
 _REPORT = struct.Struct("<Q?4Q")  # the call, whether this host has finished it, and `COUNTS`
 _SILENT_S = 5.0
-_MOST_CALLS = 64
+_MOST_CALLS = 4096
 _MOST_NAMED = 20
 
 
 @dataclass
-class _Call:
-    """What this host does for a call. The rest is known only to the host that the client spoke to."""
+class _Visit:
+    """Of all this host's crews."""
 
     emulators: int | None = None  # that have yet to report; None until they are sent out
     counts: Counter[str] = field(default_factory=Counter)
     is_short: bool = False  # the stakes may have lacked readings, so none of them counts as collected from
+    calls: set[int] = field(default_factory=set)
+
+
+@dataclass
+class _Call:
+    """What the other hosts have said is known only to the one that the client spoke to."""
+
+    visit: _Visit
     report: Callable[[], None] = lambda: None
     heard_s: dict[int, float] = field(default_factory=dict)  # of the other hosts that have not finished
     others: Counter[str] = field(default_factory=Counter)
@@ -49,65 +60,71 @@ class Dispatch:
         """`is_whole` says whether the stakes are known to have back all that a lost disk may have taken."""
         self._is_whole = is_whole
         self._share, self._network, self._send, self._is_open = share, network, send, is_open
-        self._calls: dict[int, _Call] = {}
+        self._calls = Calls(_MOST_CALLS, "collections", lambda: _Call(self._next))
+        self._current, self._next = _Visit(emulators=0), _Visit()
         if network:
             network.handlers |= {Kind.COLLECT: self._asked, Kind.COLLECTED: self._answered}
 
     def collect(self, number: int, reply: Callable[[Message], None]) -> None:
-        if number not in self._calls:
+        is_new, call = not self._calls.get(number), self._calls.asked(number)
+        if is_new:
             others = set(range(self._share.host_count)) - {self._share.index}
-            self._call(number).heard_s = dict.fromkeys(others, time.monotonic())
-        call = self._calls[number]
+            call.heard_s = dict.fromkeys(others, time.monotonic())
         if self._network:
             call.heard_s = {host: at_s for host, at_s in call.heard_s.items() if host not in self._network.retired}
             for host in call.heard_s:
                 self._network.send(host, Kind.COLLECT, _CALL.pack(number))
         self._start(number, lambda: reply(self._outcome(call)))
 
-    def collected(self, number: int, counts: dict[str, int]) -> None:
-        if (call := self._calls.get(number)) and call.emulators:
-            call.emulators -= 1
-            call.counts.update(counts)
-            if not call.emulators:
-                if call.is_short:
-                    call.counts["failed"] += call.counts.pop("stakes", 0)
-                call.report()
-
-    def _call(self, number: int) -> _Call:
-        if number not in self._calls and len(self._calls) >= _MOST_CALLS:
-            del self._calls[next(iter(self._calls))]
-        return self._calls.setdefault(number, _Call())
+    def collected(self, counts: dict[str, int]) -> None:
+        if (visit := self._current).emulators:
+            visit.emulators -= 1
+            visit.counts.update(counts)
+            if not visit.emulators:
+                if visit.is_short:
+                    visit.counts["failed"] += visit.counts.pop("stakes", 0)
+                for call in filter(None, map(self._calls.get, visit.calls)):
+                    call.report()
+                self._send_out()
 
     def _start(self, number: int, report: Callable[[], None]) -> None:
-        call = self._call(number)
+        call = self._calls.asked(number)
         call.report = report
-        if call.emulators is None and self._is_open():
-            call.emulators = self._share.emulators
-            call.is_short = not self._is_whole()
-            if call.is_short:
-                log.warning("a collection may miss readings: not every host that keeps this one's has answered")
-            for emulator in range(call.emulators):
-                self._send(emulator, "collect", number)
+        call.visit.calls.add(number)
+        self._send_out()
         report()
+
+    def _send_out(self) -> None:
+        if self._next.calls and not self._current.emulators and self._is_open():
+            self._current, self._next = self._next, _Visit()
+            self._current.emulators, self._current.is_short = self._share.emulators, not self._is_whole()
+            if self._current.is_short:
+                log.warning("a collection may miss readings: not every host that keeps this one's has answered")
+            for emulator in range(self._share.emulators):
+                self._send(emulator, "collect")
 
     def _outcome(self, call: _Call) -> Message:
         silent = sorted(host for host, heard_s in call.heard_s.items() if time.monotonic() - heard_s > _SILENT_S)
-        if busy := (call.emulators != 0) + len(call.heard_s) - len(silent):
+        if busy := (call.visit.emulators != 0) + len(call.heard_s) - len(silent):
             return {"waiting": f"{busy} of {self._share.host_count} hosts are still at it"}
-        counts = call.counts + call.others
+        counts = call.visit.counts + call.others
         unreached = {"unreached": len(silent), "first_unreached": silent[:_MOST_NAMED]}
         return {"done": {name: counts[name] for name in COUNTS} | unreached}
 
     def _asked(self, host: int, body: bytes) -> None:
         (number,) = _CALL.unpack(body)
-        call, network = self._call(number), self._network
+        network = self._network
         assert network
 
         def report() -> None:
-            counts = (call.counts[name] for name in COUNTS)
-            network.send(host, Kind.COLLECTED, _REPORT.pack(number, call.emulators == 0, *counts))
+            visit = call.visit if (call := self._calls.get(number)) else self._next
+            counts = (visit.counts[name] for name in COUNTS)
+            network.send(host, Kind.COLLECTED, _REPORT.pack(number, visit.emulators == 0, *counts))
 
-        self._start(number, report)
+        try:
+            self._start(number, report)
+        except LaterError:
+            report()
 
     def _answered(self, host: int, body: bytes) -> None:
         number, is_finished, *counts = _REPORT.unpack(body)

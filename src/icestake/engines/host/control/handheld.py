@@ -3,37 +3,50 @@
 import base64
 import io
 from collections.abc import Callable
+from dataclasses import dataclass
 
 import numpy as np
 
 from icestake.engines.handhelds import MOST_VISITORS
 from icestake.engines.host.client import MOST_LISTENING_ROUNDS, Message
+from icestake.engines.host.control.calls import Calls
 from icestake.engines.host.share import Share
 from icestake.errors import UserError
 from icestake.stake.hazard_map.grid import Chart
 
 
+@dataclass
+class _Call:
+    reply: Callable[[Message], None] = lambda _: None
+    is_asked: bool = False  # the emulator has yet to answer. A chart is large, so it is asked once at a time
+    done: Message | None = None
+
+
 class Visitors:
     def __init__(self, share: Share, send: Callable[..., None]) -> None:
         self._box, self._send = share.scenario.box, send
-        self._replies: dict[int, Callable[[Message], None]] = {}  # by call
+        self._calls = Calls(MOST_VISITORS, "handhelds", _Call)
 
-    def visit(self, call: int, message: Message, reply: Callable[[Message], None]) -> None:
+    def visit(self, number: int, message: Message, reply: Callable[[Message], None]) -> None:
         x, y, rounds = float(message["x"]), float(message["y"]), int(message["rounds"])
         x0, y0, x1, y1 = self._box
         if not (x0 <= x <= x1 and y0 <= y <= y1):
             raise UserError(f"{x:g}, {y:g} is outside the survey")
         if not 1 <= rounds <= MOST_LISTENING_ROUNDS:
             raise UserError(f"a handheld listens for 1 to {MOST_LISTENING_ROUNDS} rounds")
-        if call not in self._replies and len(self._replies) >= MOST_VISITORS:
-            del self._replies[next(iter(self._replies))]
-        self._replies[call] = reply
-        self._send(0, "handheld", call, x, y, rounds)
+        call = self._calls.asked(number)
+        call.reply = reply
+        if not (call.done or call.is_asked):
+            call.is_asked = True
+            self._send(0, "handheld", number, x, y, rounds)
+        reply(call.done or {"waiting": "the handheld is still listening"})
 
-    def charted(self, call: int, result: tuple[float, Chart] | None) -> None:
-        if reply := self._replies.get(call):
-            done = result and {"done": {"t_s": result[0], "chart": _packed(result[1])}}
-            reply(done or {"waiting": "the handheld is still listening"})
+    def charted(self, number: int, result: tuple[float, Chart] | None) -> None:
+        if call := self._calls.get(number):
+            call.is_asked = False
+            if result:
+                call.done = {"done": {"t_s": result[0], "chart": _packed(result[1])}}
+                call.reply(call.done)
 
 
 def _packed(chart: Chart) -> str:

@@ -225,7 +225,7 @@ class ControlServer:
                         else:
                             self._admit(caller, self._parse(message), reply)
                     except UserError as error:
-                        reply({"refused": str(error)})
+                        reply({"refused": str(error), "exit_code": error.exit_code})
 
     def _amend(self, number: int, message: Message) -> Message:
         if not (self._membership and self._network):

@@ -173,8 +173,8 @@ class EmulatorProcess:
         else:
             member.send("ask", ticket)
 
-    def collect(self, call: int) -> None:
-        self._visit(self._step_s, list(self._members.values()), partial(self._supervisor.send, "collected", call))
+    def collect(self) -> None:
+        self._visit(self._step_s, list(self._members.values()), partial(self._supervisor.send, "collected"))
 
     def handheld(self, call: int, x: float, y: float, rounds: int) -> None:
         self._supervisor.send("charted", call, self._air.handhelds.visit(f"visitor {call}", x, y, rounds))
