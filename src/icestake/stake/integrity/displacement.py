@@ -126,6 +126,8 @@ class DisplacementMonitor:
         self.alarm.meet(peer.address)
         if peer.link:
             self._frame.await_companions(peer)
+        elif peer.met > SILENT_ROUNDS and self._is_deserted():  # new links' results would put off the watch on the old
+            self._unchecked = True
         self._note_home()
         if self._home and peer not in self._strangers and (self._choice.held or self._is_deserted()):
             self._open_vote(now_s)
