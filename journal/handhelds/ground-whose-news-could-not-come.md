@@ -14,8 +14,10 @@ Entry: new
 Such an island is not shown from an edition that began before the handheld last moved. Nor is it if a doubted or lost stake lies in the same unclear ground, and no further off.
 That stake no longer counts once an edition has been drawn anew after its bar, since the island's tiles then found another way. No frame changes.
 
+A second tester (a model) delayed frames between hosts by 12 rounds, and an emulated handheld took them as fresh. Every handheld now drops those over three rounds old, as stakes do.
+
 **Not chosen.** Showing no island at all, which loses all ground beyond stakes that relay and cannot vouch. An alert for each lone death, which would take back the whole map behind it.
 
 **Cost.** A team on the move sees only the clear ground that is joined to some within a radio range of it.
 
-**Tests.** The last two of `tests/stake/hazard_map/test_handheld.py`, and `test_the_frames_of_another_survey_do_not_keep_it_in_touch`.
+**Tests.** The last three of `tests/stake/hazard_map/test_handheld.py`, and `test_the_frames_of_another_survey_do_not_keep_it_in_touch`.

@@ -9,6 +9,8 @@ Entry: routes-2, known-201
 **A stake that vanished later.** A bar was dated by its stake's last evidence. A stake that was silent at the visit, and was lost 40 minutes after, so counted as seen by the crew.
 One that sleeps, or reports hourly to an office, would do the same. Now the map as it was at the visit must have had the stake as vanished, and one that has stopped must have written no row since.
 
+**A stake whose estimates were lost with its machine** was dated at 0, which a later tester (a model) showed on three hosts. The same rule covers that, and its newest reading counts too, for a folder that was restored from a backup.
+
 **Not chosen.** Dating the bar by the newest `lost` alarm. A neighbour that loses its disk can raise that again about a stake long dead, and a field log has no alarms.
 
 **Cost.** Scripts need `--at`. A visit in the ten rounds between a death and its notice lifts nothing there.

@@ -422,7 +422,7 @@ class Moment:
         past = {then_s: survey.places_at(then_s) for then_s in search_times(min(t_s, survey.latest_s))}
         past[t_s] = self.places
         visits = [each.t_s for each in in_force(survey.inspections, t_s)], survey.gone_at
-        since_s = vanished_since_s(self.stakes, self.vanished, self._alarms, t_s, survey.round_s, *visits)
+        since_s = vanished_since_s(self.stakes, self.vanished, survey.links, self._alarms, t_s, survey.round_s, *visits)
         hazards = vanished_hazards(self.stakes, self.vanished, survey.links, t_s, survey.sheet, past)
         return {each.name: Bar(each.area, since_s[each.name]) for each in hazards}
 

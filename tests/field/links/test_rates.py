@@ -94,3 +94,9 @@ def test_taped_ranges_go_on_where_a_radio_has_stopped():
     days = np.arange(12)
     rates = rates_of(days, 60 + 0.1 * days + 3 * (days < 4), by_radio=days < 4)
     assert rates.m_per_day == pytest.approx(0.1, abs=0.02) and rates.to_s == 11 * DAY_S
+
+
+def test_a_few_taped_ranges_show_a_gap_that_opened_after_the_radios_last():
+    ranges_m = [53.0] * 6 + [56.0] * 2
+    links = gather(np.zeros(8, int), np.ones(8, int), 3600.0 * np.arange(8), np.array(ranges_m), np.arange(8) < 6)
+    assert links.range_m.tolist() == ranges_m

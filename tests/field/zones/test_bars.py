@@ -1,5 +1,6 @@
 """Ground is closed on what the readings show, whether or not a crevasse is listed. Most of these tests list none."""
 
+import shutil
 from dataclasses import replace
 
 import numpy as np
@@ -200,3 +201,23 @@ def test_new_stakes_on_the_rims_of_a_gap_do_not_lift_its_bar(tmp_path, slip_m, i
                 writer.alarm(6.5 * HOUR_S, f"S{a}", f"S{b}", "cut", True)
     (ground,) = grounds(run, 30)
     assert not clear_m(ground, [(255, 215), (255, 350)]) and shapely.contains_xy(ground.clear, 100, 180)
+
+
+def test_an_open_link_is_barred_though_its_far_ends_estimates_were_lost(tmp_path):
+    run = write(tmp_path, lambda _: XY, 10)
+    for part in (run / "estimates").iterdir():
+        part.unlink()
+    staged.write_estimates(run, "west", staged.estimates(XY, np.random.default_rng(6), 9 * HOUR_S).take(XY[:, 0] < 247))
+    with RecordWriter(run, "alarms") as writer:
+        writer.alarm(9.5 * HOUR_S, "S49", "S58", "opening", True)
+    assert [shapely.contains_xy(each.clear, *XY[49] - (25, 0)) for each in grounds(run, 9.2, 10)] == [True, False]
+
+
+def test_an_inspection_does_not_clear_a_stake_that_was_ranged_after_it_and_whose_later_estimates_were_lost(tmp_path):
+    def staged_until(name, last_h):
+        return write(tmp_path / name, lambda _: XY, 40, runs=lambda hour: (np.arange(len(XY)) != 49) | (hour < last_h))
+
+    run = staged_until("whole", 30)
+    shutil.copytree(staged_until("backup", 4) / "estimates", run / "estimates", dirs_exist_ok=True)
+    record_inspection([run], 20 * HOUR_S, 99 * HOUR_S, "Sound", shapely.box(0, 0, 500, 400))
+    assert [each.name for each in grounds(run, 40)[0].hazards] == ["S49"]

@@ -11,6 +11,7 @@ from icestake.stake.hazard_map.grid import NAMES, TILE_CELLS, Grid, tile_of
 from icestake.stake.hazard_map.sheet import Sheet
 from icestake.stake.hazard_map.vicinity import pack_place
 from icestake.stake.model import model_of
+from icestake.stake.ports import Frame
 from tests.stake.hazard_map.test_alerts import CONFIG, ROUND_S, handheld_and_map, shows
 
 GRID = Grid(model_of(CONFIG.sheet, CONFIG.box, ROUND_S))
@@ -55,6 +56,13 @@ def test_ground_that_an_alert_took_back_does_not_return_as_the_handheld_nears_it
     sound = clear_and_barred(handheld)[0]
     handheld.move_to(60.0, 0.0)
     assert sound.covers(clear_and_barred(handheld)[0])
+
+
+def test_frames_that_all_come_late_do_not_keep_a_handheld_in_touch():
+    handheld, _ = handheld_and_map()
+    for number in range(61, 67):
+        handheld.wake((number + 0.9) * ROUND_S, [Frame((number - 4) * ROUND_S, b"\1")] * 13)
+    assert clear_and_barred(handheld)[0].is_empty
 
 
 def two_districts():

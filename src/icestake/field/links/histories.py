@@ -11,6 +11,7 @@ from icestake.field.links.collation import Columns, add_readings, digest_links, 
 
 _STAKES = 1 << 32  # more than any survey has
 _BIASES_M = (-1.5, 15.0)  # a blocked path reads long. Any other difference from a tape is a change of the link
+_GROWN_M = 1.0  # the least step that closes ground
 
 
 @dataclass(frozen=True)
@@ -142,7 +143,7 @@ def collate(batches: list[Batch]) -> Histories:
     """Sorts readings into links, and empties the list. One that was acknowledged twice counts once.
 
     A radio's readings all carry the link's bias and a tape's do not, so the two are never mixed. A tape's only go on
-    from the ends of the radio's, and only if they are the commoner kind.
+    from the ends of the radio's, and only if they are the commoner kind or show that the link has since grown.
     """
     pairs = np.sort(np.concatenate([np.empty(0, np.int64), *(batch.pairs for batch in batches)]))
     pairs = pairs[np.diff(pairs, prepend=-1) > 0]
@@ -163,21 +164,20 @@ def collate(batches: list[Batch]) -> Histories:
     over_links(fill, len(pairs))
     batches.clear()
     if not by_radio.all():
-        radio_leads = 2 * np.add.reduceat(by_radio, offsets[:-1], dtype=np.int64) >= counts
-        unwanted |= ~by_radio & np.repeat(radio_leads, counts)
-        for link in np.flatnonzero(~radio_leads & np.logical_or.reduceat(by_radio, offsets[:-1])):
+        radioed = np.add.reduceat(by_radio, offsets[:-1], dtype=np.int64)
+        for link in np.flatnonzero((radioed > 0) & (radioed < counts)):
             rows = slice(offsets[link], offsets[link + 1])
             unwanted[rows] |= _splice(t_s[rows], range_m[rows], by_radio[rows])
     return Histories(pairs // _STAKES, pairs % _STAKES, offsets, t_s, range_m, results, known_s).without(unwanted)
 
 
 def _splice(t_s: np.ndarray, range_m: np.ndarray, by_radio: np.ndarray) -> np.ndarray:
-    """Gives one link's taped ranges the radio's bias, in place. Returns those that lie among the radio's."""
+    """Gives one link's taped ranges the radio's bias, in place. Returns those that are not to be used."""
     taped, (first, last) = np.flatnonzero(~by_radio), np.flatnonzero(by_radio)[[0, -1]]
-    before_m, after_m = (
-        np.clip(range_m[end] - range_m[taped[np.abs(t_s[taped] - t_s[end]).argmin()]], *_BIASES_M)
-        for end in (first, last)
-    )
-    range_m[:first] += before_m
-    range_m[last + 1 :] += after_m
-    return ~by_radio & (first < np.arange(len(t_s))) & (np.arange(len(t_s)) < last)
+    before_m, after_m = (range_m[end] - range_m[taped[np.abs(t_s[taped] - t_s[end]).argmin()]] for end in (first, last))
+    range_m[:first] += np.clip(before_m, *_BIASES_M)
+    range_m[last + 1 :] += min(after_m, _BIASES_M[1]) if after_m >= _BIASES_M[0] else 0.0  # most links have none
+    rows = np.arange(len(t_s))
+    if 2 * len(taped) > len(t_s):
+        return ~by_radio & (first < rows) & (rows < last)
+    return ~by_radio & ((rows < last) | (range_m[last:].max() - range_m[last] < _GROWN_M))

@@ -34,7 +34,8 @@ def beside(ends: np.ndarray, range_m: float) -> np.ndarray:
 def link_bars(suspects: Suspects, links: Histories, trail: Trail, listed: shapely.Geometry) -> list[Bar]:
     """Round each link where it is now, and where its ice is, which differ if its stakes were replanted or are dead.
 
-    A link that lies within the bars of `listed` crevasses is left to those.
+    A link that lies within the bars of `listed` crevasses is left to those. One whose far end has no place on
+    record, as when its machine's folder was lost, may lie in any direction.
     """
     stakes = np.column_stack([links.a, links.b])[suspects.link]
 
@@ -50,7 +51,9 @@ def link_bars(suspects: Suspects, links: Histories, trail: Trail, listed: shapel
         then[rows], stops[rows] = xy[stakes[rows]], stop
     earlier, present = np.flatnonzero(is_wanted & (stops >= 0)), np.flatnonzero(is_wanted & is_drawn)
     areas = [*trail.carried(beside(then[earlier], trail.range_m), stops[earlier]), *beside(now[present], trail.range_m)]
-    rows = np.append(earlier, present)
+    alone = np.flatnonzero((stops < 0) & (np.isnan(last := trail.last_places()[stakes])[..., 0].sum(axis=1) == 1))
+    areas += [*shapely.buffer(shapely.points(np.fmax(last[alone, 0], last[alone, 1])), trail.range_m, quad_segs=2)]
+    rows = np.concatenate([earlier, present, alone])
     return list(map(Bar, areas, suspects.since_s[rows].tolist(), suspects.link[rows, None]))
 
 

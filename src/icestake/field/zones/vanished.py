@@ -98,6 +98,7 @@ def reported_lost(stakes: Estimates, alarms: Sequence[Standing], round_s: float,
 def vanished_since_s(
     stakes: Estimates,
     vanished: np.ndarray,
+    links: Histories,
     alarms: Sequence[Standing],
     t_s: float,
     round_s: float,
@@ -114,10 +115,12 @@ def vanished_since_s(
     for alarm in alarms:
         if alarm.kind == "lost" and alarm.about in since_s:
             since_s[alarm.about] = min(since_s[alarm.about], alarm.t_s)
-    stopped = stakes.take(vanished & _has_stopped(stakes, round_s))
-    for name, ran_s in zip(stopped.ids, _ran_s(stopped, round_s).tolist(), strict=True):
-        since_s[name] = max(since_s[name], ran_s)
-    for name in since_s:
+    stood_s = np.full(len(stakes.names), -np.inf)
+    stood_s[stakes.stake] = np.where(_has_stopped(stakes, round_s), _ran_s(stakes, round_s), -np.inf)
+    if visits_s and since_s:  # readings outlast the estimates of a machine that was lost
+        np.maximum.at(stood_s, np.append(links.a, links.b), np.tile(links.newest_s(t_s), 2))
+    for name, own_s in zip(gone.ids, stood_s[gone.stake].tolist(), strict=True):
+        since_s[name] = max(since_s[name], own_s)
         for visit_s in sorted(each for each in visits_s if each >= since_s[name]):
             if name in gone_at(visit_s):
                 break

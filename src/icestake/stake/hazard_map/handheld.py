@@ -26,6 +26,7 @@ from icestake.stake.radio.duplicates import longest_trip_s
 FIRST_ASKS = 4  # in its first wakes
 FEW_STAKES = 7  # among so few in range, there may be no relay
 SILENT_ROUNDS, HEARTBEATS_ROUNDS = 4, 40  # it hears nothing for the first, or for the second over the stakes in range
+LATE_ROUNDS = 3  # an older frame does not show that the news is up to date
 QUIET_ROUNDS = 11  # but never for longer than a heartbeat: stakes that give no word are not counted
 FAINT_FRAMES, FAINT_TIMES = 4, 1.75  # or fewer frames than this in so many times as long: most are then being lost
 RESTARTS, RESTARTS_ROUNDS = 2, 12  # after so many in range, none may be left that can raise an alert or pass one on
@@ -72,8 +73,8 @@ class Handheld:
         newest, awake_s = self._calendar.edition(now_s), now_s - SILENT_ROUNDS * self._round_s
         if self._moved_s == self._now_s:
             self._moved_in = newest
+        heard = [frame for frame in heard if frame.t_s >= now_s - LATE_ROUNDS * self._round_s]
         if self._now_s < awake_s:  # it was paused
-            heard = [frame for frame in heard if frame.t_s >= awake_s]
             self.join_again()
             self._joined_s = now_s
         was_cut_off = self._is_cut_off
