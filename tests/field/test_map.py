@@ -190,6 +190,27 @@ def test_a_tap_on_a_hazard_or_off_the_survey_says_why_there_is_no_route(page, gl
     assert "the start is on uncertain ground" in page.text("info-facts") and page.run("$('gpx').hidden")
 
 
+def reload(page):
+    """As the page's own timer does."""
+    page.events.clear()
+    page.run("reload()")
+    while not any(event["method"] == "Page.loadEventFired" for event in page.events):
+        page.call("Log.enable")
+    page.wait()
+
+
+def test_a_watched_page_that_shows_the_past_stays_there_and_still_takes_the_news(page, tmp_path):
+    survey, path = Survey([gap_run(tmp_path)]), tmp_path / "map.html"
+    write_page(path, draw_frames(survey, [7200, 14_400, 21_600], str), None, False, 600)
+    page.open(path)
+    page.run("change({frame: 1})")
+    write_page(path, draw_frames(survey, [7200, 14_400, 21_600, 86_400], str), None, False, 600)
+    reload(page)
+    assert page.run("[view.frame, $('slider').value]") == [1, "1"]
+    route(page, *np.add(ORIGIN, [(60, 180), (440, 180)]))
+    assert page.text("info-title") == "No route" and page.run("$('gpx').hidden")
+
+
 def test_a_watched_page_keeps_its_view_finds_its_route_anew_and_says_when_it_is_stale(
     page, glacier, tmp_path, monkeypatch
 ):
@@ -205,11 +226,7 @@ def test_a_watched_page_keeps_its_view_finds_its_route_anew_and_says_when_it_is_
     with monkeypatch.context() as earlier:
         earlier.setattr(time, "time", lambda now_s=time.time(): now_s - 7200)  # noqa: B008
         draw(glacier.end_s)
-    page.events.clear()
-    page.run("reloadUnlessBusy()")
-    while not any(event["method"] == "Page.loadEventFired" for event in page.events):
-        page.call("Log.enable")
-    page.wait()
+    reload(page)
     assert "beside a crevasse" in page.text("info-facts") and page.run("[view.x, view.y, view.scale]") == before
     assert "no longer kept current" in page.text("stale") and not page.run("$('stale').hidden")
 

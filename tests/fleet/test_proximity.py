@@ -1,3 +1,4 @@
+import pyproj
 import pytest
 import shapely
 
@@ -7,6 +8,7 @@ from icestake.field.ground import Ground, Hazard
 from icestake.fleet.proximity import RouteWatch, nearby
 
 X, Y, CRS = 425e3, 5150e3, "EPSG:32632"
+GARMIN = "http://www.garmin.com/xmlschemas/GpxExtensions/v3"
 BOX = (X - 2000, Y - 2000, X + 2000, Y + 2000)
 OPEN = Ground(0.0, CRS, BOX, shapely.box(X - 500, Y - 500, X + 500, Y + 500))
 CRACKED = OPEN.avoiding([Hazard("crevasse", "opening links", shapely.box(X + 100, Y - 200, X + 140, Y + 200))])
@@ -53,3 +55,15 @@ def test_the_warning_changes_as_a_crevasse_comes_nearer():
     """A handheld rings whenever the problem's text changes."""
     said = dict.fromkeys(nearby(CRACKED, X + dx, Y)[0] for dx in range(55, 100))
     assert list(said) == [f"a crevasse is within {m} m" for m in (50, 25, 10)]
+
+
+def test_a_route_is_read_whole_or_said_not_to_be_watched(tmp_path):
+    degrees = pyproj.Transformer.from_crs(CRS, 4326, always_xy=True).transform
+    a, b, c = ('lon="{:.8f}" lat="{:.8f}"'.format(*degrees(X + dx, Y + dy)) for dx, dy in ((0, 0), (120, 20), (0, 40)))
+    course = f'<extensions><RoutePointExtension xmlns="{GARMIN}"><rpt {b}/></RoutePointExtension></extensions>'
+    garmin = f"<rte><rtept {a}>{course}</rtept><rtept {c}/></rte>"
+    track = f"<trk><trkseg><trkpt {a}/></trkseg><trkseg><trkpt {a}/><trkpt {b}/><trkpt {c}/></trkseg></trk>"
+    watch = RouteWatch(path := tmp_path / "route.gpx", CRS, BOX)
+    for body, problem in (garmin, "the route is not watched"), (track, "the route is cut by a crevasse"):
+        path.write_text(f'<gpx version="1.1" creator="team" xmlns="http://www.topografix.com/GPX/1/1">{body}</gpx>')
+        assert watch.problem(CRACKED)[0] == problem

@@ -80,6 +80,8 @@ def describe(moment: "Moment", ground: "Ground | None" = None) -> None:
     if survey.behind_s:
         why = "nothing newer has been imported" if survey.news else "no host has published to these folders since"
         click.echo(f"STOPPED {time_text(survey.behind_s)} ago: {why}.")
+    elif survey.has_stopped:
+        click.echo("STOPPED before its end: nothing runs in this folder, so it gets no news.")
     if moment.t_s > survey.latest_s:
         click.echo(f"The record ends at {time_text(survey.latest_s)}; every stake is carried forward and widened.")
     if gone := moment.stakes.take(moment.vanished).ids:

@@ -28,7 +28,7 @@ from icestake.field.links.stepped import stepped_links
 from icestake.field.past import Past
 from icestake.field.places import TIGHT_M, longest_axis_m
 from icestake.field.plan.terrain import Terrain, read_terrain
-from icestake.field.present import behind_s, present_s
+from icestake.field.present import behind_s, is_abandoned, present_s
 from icestake.field.zones.bars import Bar, Lifts, bars_over, link_bars
 from icestake.field.zones.broken_links import (
     cut_since_s,
@@ -56,7 +56,6 @@ from icestake.stake.ledger.records import FIRST_NOTICED
 from icestake.stake.ports import DAY_S
 from icestake.stake.uplink.renewals import lease_s
 from icestake.world.run_folder import KEPT_FOLDER, SCENARIO_FOLDER, read_run
-from icestake.world.run_lock import is_in_use
 
 STATES = ("usable", "silent", "ambiguous", "wide", "lost", "vanished")
 _SAMPLE_LINKS = 1000
@@ -73,6 +72,7 @@ class Survey:
     ) -> None:
         """The ground is known near the folders' own stakes, and near `also_xy`."""
         self._also_xy = np.empty((0, 2)) if also_xy is None else also_xy
+        is_idle = all(map(is_abandoned, runs))
         now_s, run = time.time(), open_run(runs, tables=("estimates", "acks", "alarms"), current=("acks", "alarms"))
         scenario = run.scenario
         self.runs = list(runs)
@@ -100,7 +100,8 @@ class Survey:
         self.past = Past(self.record, self.kept)
         if self.record.last_t_s is None:
             raise UserError(f"{runs[0]} holds no estimates yet; try again after its first round")
-        written_s = run.written_s if run.written_s < math.inf and is_in_use(runs[0]) else math.inf  # a running sim's
+        written_s = math.inf if is_idle else run.written_s  # a running sim's
+        self.has_stopped = is_idle and not run.complete
         self.latest_s = max(math.ceil(min(self.record.last_t_s, written_s) / self.round_s), 1) * self.round_s
         self.news = News(runs, run) if is_office(runs[0]) else None
         self.beat_s = lease_s(self.round_s) / SILENT_ROUNDS if self.news else self.round_s  # silence counts in these

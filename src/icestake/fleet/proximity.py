@@ -4,12 +4,12 @@ import math
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator
 from pathlib import Path
-from warnings import catch_warnings
 
-import pyogrio
 import shapely
 
+from icestake.errors import UserError
 from icestake.field.gis.coordinates import Box
+from icestake.field.gis.vectors import read_layers
 from icestake.field.ground import KINDS, Ground
 from icestake.field.shapes import polygons_of
 from icestake.world.datum import from_degrees
@@ -76,11 +76,10 @@ class RouteWatch:
         if not self._path.exists():
             return "", ""
         try:
-            with catch_warnings(action="ignore"):
-                layers = [pyogrio.raw.read(self._path, layer, columns=[])[2] for layer in ("routes", "tracks")]
-            lines = [part for wkb in layers for part in shapely.get_parts(shapely.from_wkb(wkb))]
-        except (pyogrio.errors.DataSourceError, pyogrio.errors.DataLayerError, shapely.errors.GEOSException):
-            return "the route is not watched", f": {self._path} is not a sound GPX file"
+            layers = [layer for layer in read_layers(self._path) if layer.name in ("routes", "tracks")]
+        except UserError as error:
+            return "the route is not watched", f": {error}"
+        lines = [part for layer in layers for part in shapely.get_parts(layer.shapes) if part.length]
         way = shapely.transform(shapely.GeometryCollection(lines), self._project, interleaved=False)
         if not way or not math.isfinite(way.length):
             return "the route is not watched", f": {self._path} has no route or track near the survey"

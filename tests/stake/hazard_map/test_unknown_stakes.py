@@ -4,8 +4,10 @@ import pytest
 import shapely
 
 from icestake.engines.sim import run_sim
+from icestake.record.check import check_runs
 from icestake.record.handhelds import read_handhelds
 from icestake.world.scenario import load_scenario
+from tests.open_bugs.marks import expect_failure
 from tests.world.support import write
 
 PLACE = 66, 64
@@ -34,6 +36,13 @@ def test_the_ground_of_a_stake_that_is_planted_on_the_map_closes(tmp_path, can_r
     }
     clear = clear_rounds(tmp_path, 140, [outage], planted=100)
     assert 99 in clear and clear.isdisjoint(closed)
+
+
+def test_the_ground_of_a_new_stake_closes_as_soon_as_check_asks(tmp_path, request):
+    assert 99 in clear_rounds(tmp_path, 110, [], planted=100)
+    is_safe = check_runs(tmp_path / "run", central=False).handhelds["safe"]
+    expect_failure(request, "its neighbours wait for a range before they bar its ground")
+    assert is_safe
 
 
 def test_stakes_that_restart_draw_no_ground_over_a_neighbour_that_has_fallen_silent(tmp_path):

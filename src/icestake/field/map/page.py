@@ -45,7 +45,7 @@ def write_page(
         "ids": survey.record.names,
         "gps": np.flatnonzero(survey.gps).tolist(),
         "showTruth": show_truth,
-        "watch": _watch(every_s),
+        "watch": _watch(every_s, (survey.runs[0] / "estimates").stat().st_mtime if survey.has_stopped else None),
         "caution": frames[-1].moment.caution(frames[-1].crevasses),
         "silentWithin": survey.range_m / 2,
         "linksWithin": NEAR * survey.range_m,
