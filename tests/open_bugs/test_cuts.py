@@ -1,6 +1,7 @@
 """Open bugs in noticing that links have failed."""
 
 from icestake.record.check import check_runs
+from icestake.stake.ports import address
 from tests.open_bugs.marks import expect_failure
 from tests.stake.hazard_map.test_late_news import ROUND_S, between, run
 from tests.stake.plots import Plot
@@ -38,3 +39,16 @@ def test_a_calm_survey_on_batteries_raises_no_cut(tmp_path, request):
     assert report.promises["honest"].holds, report.text()
     expect_failure(request, "a few frames that are lost in a row pass for a torn link")
     assert not cuts(report)
+
+
+def test_a_stake_that_vanishes_from_a_crowd_is_missed(tmp_path, request):
+    """Those with the highest addresses are nobody's peers."""
+    plot = Plot(7, 7, lambda z: 0 * z)
+    plot.places /= 5
+    gone = sorted(plot.ids[~plot.gps].tolist(), key=address)[-3:]
+    report = judged(
+        plot.scenario(tmp_path, 150, fault=[plot.fault("crash", 60, None, {"ids": gone})]), tmp_path / "run"
+    )
+    assert report.scores.usable[58].mean() > 0.5
+    expect_failure(request, "stakes watch only their peers")
+    assert set(gone) <= set(report.run.record.table("alarms")["about"].to_pylist())

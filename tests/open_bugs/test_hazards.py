@@ -3,12 +3,14 @@
 import numpy as np
 
 from benchmarks.new_holes import VISITS, listed
+from icestake.engines.sim import run_sim
 from icestake.field.survey import Survey
 from icestake.stake.uplink.parcels import needs_receipt
+from icestake.world.scenario import load_scenario
 from tests.field.crevasses.test_drift import crevasses, is_barred
 from tests.field.support import HOUR_S, clear_m, write
 from tests.field.zones.test_bars import EAST, GAP, XY
-from tests.office.surveys import losing, route
+from tests.office.surveys import X, Y, grid, losing, route, rows_of
 from tests.office.test_lease import gapped
 from tests.open_bugs.marks import expect_failure
 from tests.stake.hazard_map.test_cracks import LINE, Glacier, crash, move
@@ -79,3 +81,21 @@ def test_stakes_that_are_replaced_in_new_holes_2_m_away_raise_no_opening(tmp_pat
         kinds.update(report.run.record.table("alarms")["kind"].to_pylist())
     expect_failure(request, "a stake with a new disk cannot say that all its links have changed")
     assert "opening" not in kinds
+
+
+def test_a_crevasse_stays_barred_if_its_stakes_are_reset_to_where_the_old_speed_would_have_had_them(request):
+    """For 300 unseen days the ice goes 1.85 times as fast."""
+    found = crevasses(334, lambda day: np.nan if 24 < day < 325 else 0, reset_day=100)
+    assert found
+    expect_failure(request, "stakes that come back on their old course end the doubt")
+    assert is_barred(found, 334 + 0.85 * 300)
+
+
+def test_the_office_has_the_readings_that_would_show_a_steady_crevasse_within_three_hours(tmp_path, request):
+    crevasse = {"line": [[X + 66, Y - 300], [X + 66, Y + 400]], "growth": [{"at_s": 9 * HOUR_S, "opening_m": 0.03}]}
+    path = grid(tmp_path, 4, 3, (0, 3, 5, 8, 11), [4], duration_s=9 * HOUR_S, crevasse=[crevasse])
+    run_sim(load_scenario(path), run := tmp_path / "run", 1)
+    due = {row["reading"] for row in rows_of(run, "acks") if row["t_s"] < 6 * HOUR_S}
+    assert due and rows_of(run / "office", "estimates")
+    expect_failure(request, "readings that show no step go to the office twice a day")
+    assert due <= {row["reading"] for row in rows_of(run / "office", "acks")}

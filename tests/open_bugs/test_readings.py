@@ -9,6 +9,8 @@ from tests.open_bugs.marks import expect_failure
 from tests.stake.ledger.net import Net as Ledgers
 from tests.stake.ledger.test_refusals import outcome
 from tests.stake.net import ROUND_S, Net
+from tests.stake.plots import Plot
+from tests.stake.surveys.test_stake_in_the_sim import judged
 from tests.stake.test_clock import TURN_S
 from tests.world.support import write
 
@@ -62,3 +64,12 @@ def test_a_host_that_has_lost_its_folder_leaves_a_flat_stake_off(tmp_path, reque
         hosts.stop()
     expect_failure(request, "only the record says what a battery has given")
     assert "s0" not in estimates(run)
+
+
+def test_no_reading_is_misdated_after_all_stakes_restart_with_one_wrong_clock(tmp_path, request):
+    plot = Plot(4, 3, lambda z: 0.5 + 0 * z)
+    faults = [plot.fault("crash", 30, 3, {"all": True}), plot.fault("clock", 31, None, {"all": True}, step_s=86400)]
+    acks = judged(plot.scenario(tmp_path, 70, fault=faults), tmp_path / "run").run.record.table("acks")
+    assert len(acks)
+    expect_failure(request, "a receiver's time is not used")
+    assert max(acks["last_s"].to_pylist()) < 80 * ROUND_S

@@ -6,7 +6,10 @@ from benchmarks.grounds import six_neighbours
 from icestake.world.builtin import Survey
 from icestake.world.scenario import load_scenario
 from tests.open_bugs.marks import expect_failure
+from tests.stake.bootstrap.test_neck import mirrored, spur_net
+from tests.stake.net import Net, grid
 from tests.stake.plots import Plot
+from tests.stake.surveys.test_known_misses import block
 from tests.stake.surveys.test_stake_in_the_sim import judged
 
 
@@ -43,3 +46,35 @@ def test_four_of_six_receivers_that_share_an_offset_mislead_nobody_on_thin_groun
     scores = judged(load_scenario(path), tmp_path / "run").scores
     expect_failure(request, "baselines over so few links are too vague to show the offset")
     assert not scores.misleading.any()
+
+
+def test_wrong_receivers_mislead_nobody_before_the_sound_ones_are_switched_on(tmp_path, request):
+    plot = Plot(8, 4, lambda z: 0.5 + 0 * z, receivers=11)
+    west = plot.places.real < 0
+    faults = [
+        plot.fault("gps_error", 0, None, plot.select(west & plot.gps), offset_m=[0, 40]),
+        plot.fault("crash", 0, 60, plot.select(~west)),
+    ]
+    scores = judged(plot.scenario(tmp_path, 100, fault=faults), tmp_path / "run").scores
+    assert not scores.misleading[-1].any()
+    expect_failure(request, "stakes are not told how many receivers to wait for")
+    assert not scores.misleading.any()
+
+
+def test_regions_hold_in_a_district_whose_few_links_are_all_blocked(request):
+    district = {f"far {name}": place + 210 for name, place in grid().items()}
+    net = block(Net(grid() | district), set(grid()), set(district), 6.0).run(60)
+    assert all(map(net.covered, grid()))
+    expect_failure(request, "no spare link exposes the error, and regions do not allow for it")
+    assert all(map(net.covered, district))
+
+
+def test_a_spur_keeps_its_true_side_though_its_only_beacon_lies(request):
+    net, _ = spur_net()
+    stake, lie = net.stakes["spur 3,2"], mirrored(net.places["spur 3,2"])
+    listen = stake.listen
+    stake.listen = lambda t_s, frames, fixes: listen(t_s, frames, [f._replace(x=lie.real, y=lie.imag) for f in fixes])
+    net.gps.add("spur 3,2")
+    assert all(map(net.run(30).covered, grid()))
+    expect_failure(request, "one beacon is enough to drop the other lobe")
+    assert all(map(net.covered, net.places.keys() - {"spur 3,2"}))

@@ -1,0 +1,78 @@
+"""Open bugs that close sound ground."""
+
+import numpy as np
+
+from benchmarks import staged
+from icestake.field.survey import Survey
+from icestake.stake.hazard_map.grid import Grid
+from icestake.stake.hazard_map.horizon import Horizon
+from tests.field.support import write
+from tests.open_bugs.marks import expect_failure
+from tests.stake.net import MODEL, ROUND_S
+from tests.stake.plots import Plot
+from tests.stake.surveys.test_stake_in_the_sim import judged
+from tests.world.support import make
+
+
+def test_a_survey_with_fixed_altitudes_stays_open_on_an_even_slope_of_3_degrees(tmp_path, request):
+    plot = Plot(5, 4, lambda z: 0 * z, receivers=6)
+    stakes = [
+        {"x": z.real, "y": z.imag, "z": 2900 - 0.05 * z.real, "gps": int(gps), "vx_m_per_day": 14, "vz_m_per_day": -0.7}
+        for z, gps in zip(plot.places, plot.gps, strict=True)
+    ]
+    scenario = make(tmp_path, stakes, {}, duration_s=3 * 86400, round_s=300, terrain={"max_speed_m_per_day": 28})
+    usable = judged(scenario, tmp_path / "run").scores.usable
+    assert usable[72].mean() > 0.8
+    expect_failure(request, "regions allow for the steepest slope over all the way travelled")
+    assert usable[-1].mean() > 0.5
+
+
+def test_hourly_rounds_with_collisions_leave_no_stake_a_day_without_evidence(tmp_path, request):
+    plot = Plot(8, 6, lambda z: 0.1 + z.imag / 2000, round_s=3600, bound=0.8)
+    scenario = plot.scenario(tmp_path, 200, radio={"collisions": True}, ranging={"answer_bytes": 8})
+    report = judged(scenario, tmp_path / "run")
+    assert report.promises["honest"].holds, report.text()
+    expect_failure(request, "no sleep is longer than an hour, so turns only move earlier, until they collide")
+    assert max(report.run.record.table("estimates")["age_s"].to_pylist()) < 86400
+
+
+def test_two_receivers_of_eight_on_a_wrong_datum_leave_half_the_survey_open(tmp_path, request):
+    plot = Plot(6, 4, lambda z: 0.5 + 0 * z, receivers=8)
+    fault = plot.fault("gps_error", 0, None, plot.select(np.flatnonzero(plot.gps)[:2]), offset_m=[0, 90])
+    scores = judged(plot.scenario(tmp_path, 60, fault=[fault]), tmp_path / "run").scores
+    assert not scores.misleading.any()
+    expect_failure(request, "any two that agree may be the sound ones")
+    assert scores.usable[-1].mean() > 0.5
+
+
+def test_a_tenth_of_the_stakes_dead_leave_two_thirds_of_the_ground_clear_at_the_seasons_end(tmp_path, request):
+    rng = np.random.default_rng(1)
+    xy = staged.grid(14, 14, rng)
+    lives = rng.permutation(len(xy)) >= len(xy) // 10
+    run = write(tmp_path, lambda hour: xy + np.array([hour / 60, 0]), 120 * 24, 12, lambda hour: lives | (hour < 240))
+    before, after = (moment.ground().clear.area for moment in Survey([run]).moments([9 * 86400, 119.8 * 86400]))
+    assert before > 100_000
+    expect_failure(request, "each dead stake bars a hectare, and more every day")
+    assert after > before * 2 / 3
+
+
+def test_a_handheld_keeps_a_horizon_on_a_snowmobile_at_25_km_an_hour(request):
+    """It shows no ground beyond that."""
+    horizon = Horizon(MODEL)
+    for number in range(30):
+        horizon.advance(number * ROUND_S)
+    assert horizon.cells > 0
+    for number in range(30, 60):
+        horizon.move(25_000 / 60 / Grid(MODEL).cell_m)
+        horizon.advance(number * ROUND_S)
+    expect_failure(request, "it moves faster than its lease spreads")
+    assert horizon.cells > 0
+
+
+def test_ground_far_from_its_receivers_keeps_its_place_at_90_percent_loss(tmp_path, request):
+    plot = Plot(12, 4, lambda z: 0 * z, receivers=6, among=lambda z: z.real < -60)
+    fault = plot.fault("loss", 50, None, {"all": True}, loss=0.9)
+    scores = judged(plot.scenario(tmp_path, 130, fault=[fault]), tmp_path / "run").scores
+    assert scores.reach_m[49].max() < 90
+    expect_failure(request, "so little news of a receiver passes for none")
+    assert scores.reach_m[50:].max() < 90

@@ -1,0 +1,95 @@
+"""Open bugs that leave a reading or an alarm with too few copies."""
+
+from contextlib import closing
+
+from icestake.engines.sim import run_sim
+from icestake.stake.ledger import records
+from icestake.stake.ledger.broadcast_replicas import RELAYS
+from icestake.stake.ledger.disk import Changes
+from icestake.stake.ledger.ledger import Ledger
+from icestake.storage.salvage import salvage
+from icestake.storage.sqlite import SqliteDisk, disk_path
+from icestake.world.scenario import load_scenario
+from tests.office.surveys import grid, rows_of
+from tests.open_bugs.marks import expect_failure
+from tests.stake.ledger.test_broadcast_replicas import DAY_ROUNDS, outlives_one_wipe
+from tests.stake.ledger.test_ledger import TRIANGLE, with_history
+from tests.stake.ledger.test_load import COLLIDING, HUB, PEERS, ROUND_S, WIPED, hub, sent_to
+from tests.stake.ledger.test_season import collect
+from tests.storage.test_power_cuts import BLOCK_BYTES, copy_of, log_end, spoil_block
+from tests.storage.test_sqlite import some
+from tests.world.support import fault
+
+
+def test_a_dead_stakes_readings_outlive_a_disk_that_is_lost_two_hours_later(request):
+    net = with_history(TRIANGLE, 10)
+    dead, *others = net.nodes
+    dead.silent = True
+    net.run(120)
+    readings = set(dead.held()) & {reading for _, _, reading in net.acks}
+    assert readings and readings <= {reading for node in others for reading in node.disk}
+    net.wipe(others[0])
+    expect_failure(request, "a third stake gets a copy only after 22 hours")
+    assert readings <= {reading for node in others for reading in node.disk}
+
+
+def test_a_lost_stakes_readings_outlive_a_wipe_that_leaves_some_disks(request):
+    chain = [(index, index + 1) for index in range(RELAYS + 5)]
+    assert outlives_one_wipe(chain, RELAYS)
+    expect_failure(request, "spare copies go no further than 25 hops")
+    assert outlives_one_wipe(chain, RELAYS + 2)
+
+
+def test_an_alarm_reaches_the_office_though_its_stake_restarted_while_the_gateway_was_off(tmp_path, request):
+    moved = fault("move", 3600, 0, 6, by_m=[12, 0])
+    faults = [fault("crash", 3300, 3000, 0), moved, fault("crash", 6000, 60)]
+    path = grid(tmp_path, 4, 4, (1, 3, 8, 12, 15), [0], duration_s=18_000, fault=faults)
+    run_sim(load_scenario(path), run := tmp_path / "run", 1)
+    raised, reported = (
+        {(row["kind"], row["about"]) for row in rows_of(each, "alarms")} for each in (run, run / "office")
+    )
+    assert ("moved", "s6") in raised and any(row["t_s"] > 9000 for row in rows_of(run / "office", "estimates"))
+    expect_failure(request, "an alarm waits for its receipt only in memory")
+    assert ("moved", "s6") in reported
+
+
+def test_a_refill_goes_on_after_its_giver_restarts_where_frames_collide(request):
+    ledger = hub(1, per_link=40, means=COLLIDING)
+    ledger.hear(PEERS[0], WIPED, 600.0)
+    (first,) = sent_to(ledger, PEERS[0], 600.0)
+    assert len(first.readings) < 40
+    ledger.hear(PEERS[0], WIPED + records.pack_answers({first.code: records.Reply.HELD}, 40)[0], 660.0)
+    ledger.sync(660.0)
+    batches = sent_to(Ledger(HUB, ledger._disk.copy(), ROUND_S, 720.0, COLLIDING), PEERS[0], 720.0, room=200)
+    expect_failure(request, "what is owed is kept only in memory there")
+    assert sum(len(each.readings) for each in (first, *batches)) == 40
+
+
+def test_readings_that_only_one_folder_has_collected_are_still_protected(request):
+    """That folder is lost. One end dies, and the other loses its disk over a day later."""
+    net = with_history(TRIANGLE, 10)
+    dead, *others = net.nodes
+    readings = set(dead.held())
+    assert readings
+    for node in net.nodes:
+        collect(node)
+    dead.silent = True
+    net.run(DAY_ROUNDS + 50)
+    net.wipe(others[0])
+    expect_failure(request, "one collection ends all copying")
+    assert readings <= {reading for node in others for reading in node.disk}
+
+
+def test_a_synced_reading_outlives_a_power_cut_that_spoils_16_kib(tmp_path, request):
+    (live := tmp_path / "live").mkdir()
+    with closing(SqliteDisk(disk_path(live, "own"))) as disk:
+        for number in range(1, 9):
+            disk.commit(Changes(add=some(1, number)))
+        end, copy = log_end(disk.path), copy_of(disk.path, tmp_path / "cut")
+    synced, _ = salvage(disk.path)
+    assert len(synced) == 8
+    for block in range(4):
+        spoil_block(f"{copy}-wal", end - block * BLOCK_BYTES, b"\xff")
+    kept, _ = salvage(copy)
+    expect_failure(request, "each commit is in one place")
+    assert set(kept) == set(synced)

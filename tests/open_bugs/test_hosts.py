@@ -1,0 +1,57 @@
+"""Open bugs of many hosts."""
+
+import errno
+import math
+from contextlib import suppress
+from types import SimpleNamespace
+
+from benchmarks.cluster.run import simulation
+from benchmarks.cluster.wire import Cut
+from icestake.engines.host import disk_full
+from icestake.stake.ports import Reading
+from tests.engines.host.idempotency.test_quorum import World
+from tests.open_bugs.marks import expect_failure
+
+
+def test_the_copies_that_stood_in_during_a_partition_are_dropped_after_it(request):
+    with simulation(1, 24) as world:
+        world.has_clients, copies = False, []
+        for cuts in ([], [Cut({each.address[:2] for each in world.members[:9]}, math.inf)], []):
+            world.wire.cuts = cuts
+            world.run(3)
+            for machine in world.members:
+                machine.running().acknowledge(Reading(machine.index, 0, world.wire.now_s, 1.0))
+            world.run(60)
+            copies.append(sum(len(machine.host.mirror._logs) for machine in world.members))
+    before, during, after = copies
+    assert during > before
+    expect_failure(request, "no copy of a log is ever deleted")
+    assert after < during
+
+
+def test_some_new_keys_are_granted_after_a_power_cut_that_one_host_of_twelve_does_not_survive(tmp_path, request):
+    world = World(tmp_path, 12)
+    request.addfinalizer(lambda: [each.close() for each in world.keys.values()])
+    assert world.claim("before", (0, "first")) == [True]
+    world.down = {11}
+    for index in range(11):
+        world.start(index, is_rebooted=True)
+    told = [world.claim(f"after {number}", (0, "next")) for number in range(8)]
+    expect_failure(request, "each home waits for word from every host")
+    assert [True] in told
+
+
+def test_a_host_outwaits_a_disk_that_is_full_for_five_minutes(monkeypatch, request):
+    waits_s, written = [], []
+    monkeypatch.setattr(disk_full, "time", SimpleNamespace(monotonic=lambda: sum(waits_s), sleep=waits_s.append))
+
+    def write():
+        if sum(waits_s) < 300:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        written.append(True)
+
+    with suppress(OSError):
+        type(disk_full.with_room)()(write)
+    assert waits_s
+    expect_failure(request, "it gives up after a minute, which ends the host")
+    assert written

@@ -1,0 +1,140 @@
+"""Open bugs of `plan`, `check` and the field tools."""
+
+import json
+import os
+import shutil
+from contextlib import suppress
+
+import numpy as np
+import pyarrow.parquet as pq
+import shapely
+
+from benchmarks import staged
+from icestake.engines.device.config import load_config
+from icestake.errors import UserError
+from icestake.field.survey import Survey
+from icestake.stake.ports import DAY_S
+from tests.cli.test_plan import plan
+from tests.engines.device.conftest import CONFIG
+from tests.field.support import write
+from tests.field.zones.test_vouched import LOST_M, zones_of
+from tests.office.surveys import icestake
+from tests.open_bugs.marks import expect_failure
+from tests.open_bugs.test_cuts import ON_BATTERIES
+from tests.record.planted import Planted
+from tests.record.promises.test_durable import restored_with_a_point
+from tests.stake.plots import Plot
+from tests.stake.surveys.test_stake_in_the_sim import judged
+
+ICE = shapely.box(8.0, 46.5, 8.004, 46.502)
+
+
+def planned(folder, stakes, polygons=(ICE,)):
+    features = [{"type": "Feature", "properties": {}, "geometry": each.__geo_interface__} for each in polygons]
+    (outline := folder / "outline.geojson").write_text(json.dumps({"type": "FeatureCollection", "features": features}))
+    return plan(outline, "--stakes", stakes, "--gps", 6, "--out", folder / str(stakes))
+
+
+def test_plans_days_of_battery_depend_on_the_layout(tmp_path, request):
+    sparse, crowd = (
+        [line for line in planned(tmp_path, stakes).output.splitlines() if "batteries" in line] for stakes in (32, 300)
+    )
+    assert sparse and crowd
+    expect_failure(request, "they are those of one measured survey")
+    assert sparse != crowd
+
+
+def test_plan_asks_which_of_two_unlabelled_polygons_is_ice(tmp_path, request):
+    result = planned(tmp_path, 40, [ICE, shapely.box(8.004, 46.5, 8.005, 46.502)])
+    assert result.exit_code in (0, 2), result.output
+    expect_failure(request, "polygons that no attribute tells apart are all taken for ice")
+    assert result.exit_code == 2
+
+
+def test_rounds_that_a_host_skipped_excuse_no_gap_at_another_time(tmp_path, request):
+    """A skipped round is missing for all the host's stakes. Here each half lacks five others."""
+    run = Planted(tmp_path, rounds=20, health={"skipped_rounds": 5})
+    report = run.check(lambda number, i, estimate: None if number // 5 == 1 + i % 2 else estimate)
+    assert report.run.rounds == 20
+    expect_failure(request, "skipped rounds are counted without their times")
+    assert not report.holds
+
+
+def test_check_judges_a_folder_that_was_restored_from_a_backup(tmp_path, request):
+    report = restored_with_a_point(tmp_path, 9).check()
+    assert not report.promises["durable"].breaches
+    expect_failure(request, "the traffic that paid for its readings went with the folder")
+    assert "Cannot judge" not in report.text()
+
+
+def test_stakes_publish_by_the_time_that_they_gave_after_short_pauses(tmp_path, request):
+    plot = Plot(6, 4, lambda z: 0 * z)
+    pauses = [plot.fault("pause", number, 2, {"all": True}) for number in range(150, 400, 7)]
+    report = judged(plot.scenario(tmp_path, 410, fault=pauses), tmp_path / "run")
+    assert not report.scores.misleading.any()
+    expect_failure(request, "a wake that is brought forward into a pause is used up there")
+    assert not report.promises["honest"].counts.get("silent")
+
+
+def test_no_stake_that_was_never_heard_stands_on_clear_ground_in_an_uneven_layout(request):
+    rng = np.random.default_rng(2)
+    xy = rng.uniform(0, 900, (600, 2))
+    unheard = rng.random(len(xy)) < 0.08
+    zones = zones_of(xy, rng, np.where(unheard, LOST_M, 2), mute=unheard)
+    outside, unusable, _ = staged.zone_scores(zones.clear, xy, ~unheard)
+    assert zones.unplaced == unusable > 0
+    expect_failure(request, "without its waypoint, only a hole in an even layout shows where it stands")
+    assert outside == unusable
+
+
+def test_readings_that_arrive_late_do_not_change_the_inventory_of_an_earlier_time(tmp_path, request):
+    """A gap opens on day 3. That day's readings are acknowledged on day 6, or never."""
+    xy, widths_m = staged.grid(8, 6, np.random.default_rng(8)), []
+    for arrive in (True, False):
+        run = write(tmp_path / str(arrive), lambda hour: xy + np.outer(xy[:, 0] > 157, (2 * (hour > 72), 0)), 168, 6)
+        (part,) = (run / "acks").glob("*.parquet")
+        acks = pq.read_table(part)
+        is_late = acks["last_s"].to_numpy() // DAY_S == 3
+        acks = acks.set_column(0, acks.field("t_s"), [np.where(is_late, 6.0 * DAY_S, acks["t_s"])])
+        pq.write_table(acks.filter(~is_late | arrive), part)
+        widths_m.append([each.opening_m for each in Survey([run]).at(4.8 * DAY_S).crevasses])
+    assert all(widths_m)
+    expect_failure(request, "a reading counts as known from when a later one of its link was acknowledged")
+    assert widths_m[0] == widths_m[1]
+
+
+def test_batteries_beside_a_handheld_would_last_a_season(tmp_path, request):
+    """80 Wh, over 120 days. The cold start is left out."""
+    team = [{"id": "team", "x": 5, "y": 5}]
+    scenario = Plot(4, 3, lambda z: 1 + 0 * z).scenario(tmp_path, 900, handheld=team, **ON_BATTERIES)
+    rows = judged(scenario, tmp_path / "run").run.record.table("energy").sort_by("t_s").to_pylist()
+    first, *_, last = (row for row in rows if row["stake"] == "s4" and row["t_s"] > DAY_S / 4)
+    assert last["wh"] > first["wh"]
+    expect_failure(request, "a stake draws over 27 mW")
+    assert (last["wh"] - first["wh"]) / (last["t_s"] - first["t_s"]) < 80 / (120 * DAY_S)
+
+
+def test_a_stakes_file_without_a_secret_is_refused(tmp_path, request):
+    (path := tmp_path / "stake.toml").write_text(f'secret = "{32 * "a"}"' + CONFIG)
+    assert load_config(path).read_secret()
+    path.write_text(CONFIG)
+    expect_failure(request, "its stake runs unsigned, and believes any frame")
+    with suppress(UserError):
+        assert load_config(path).read_secret()
+
+
+def test_damaged_readings_give_the_same_answer_with_kept_as_without(tmp_path, request):
+    xy = staged.grid(12, 9, np.random.default_rng(8))
+    run = write(tmp_path, lambda hour: xy, 120)
+    assert icestake("crevasses", run).exit_code == 0
+    (part,) = (run / "acks").glob("*.parquet")
+    before, data = part.stat(), bytearray(part.read_bytes())
+    column = pq.read_metadata(part).row_group(0).column(pq.read_schema(part).names.index("range_m"))
+    data[column.data_page_offset + 200] ^= 1
+    part.write_bytes(data)
+    os.utime(part, ns=(before.st_atime_ns, before.st_mtime_ns))
+    with_kept = icestake("crevasses", run).exit_code
+    shutil.rmtree(run / "kept")
+    assert icestake("crevasses", run).exit_code == 2
+    expect_failure(request, "a part is known by its name, size, time and footer")
+    assert with_kept == 2
