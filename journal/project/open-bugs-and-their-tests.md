@@ -2,49 +2,113 @@
 
 **Problem.** The README had about 70 known issues. They mixed bugs, limits, intended refusals and missed targets, so the worst were hard to find. Many had no test, and some were no longer true.
 
-**Rule.** Whatever can lose a reading, mislead or leave a hazard clear, and a better design could avoid, is a bug. A test for every claim was the other option; most of those tests would have been whole surveys that ask for a target.
-New tests are in `tests/open_bugs/`. Each asserts what still holds, and only then expects the failure, strictly. Marks that rest on one draw stay lenient, since any change to a stake's traffic is a new draw.
+**Rule.** Whatever can lose a reading, mislead or leave a hazard clear, and a better design could avoid, is a bug. A design that refuses, or closes the ground, counts.
+The list of 0.9.0 left out over twenty faults that were not fixed, and called others limits. An independent tester (a model) found that, and they are back.
+New tests are in `tests/open_bugs/`. Each asserts what still holds, and only then expects the failure, strictly. Most force their trigger, so that a new draw does not flip them.
 
-## The README's lines
+## The open bugs and their tests
 
-Names are shortened to a part that `pytest -k` finds.
+Names are shortened to a part that `pytest -k` finds. Where a bug has several parts, its test shows the worst, and the last column names what it leaves out.
 
-| bug | test |
-| --- | --- |
-| a late refill | `though_its_link_has_got_worse` |
-| slow crevasses | `a_short_slow_crevasse_is_found` |
-| a gap during an outage | `during_a_months_outage` |
-| a bar follows short moves | `set_back_by_2_m` |
-| the office's lease | `though_its_news_is_held_up` |
-| a new handheld after a wipe | `whose_district_was_wiped` |
-| a late `cut` | `cannot_be_ranged_is_cut_within` |
-| a shared offset on thin ground | `mislead_nobody_on_thin_ground` |
-| a small shared offset | `an_offset_of_a_few_metres` |
-| late `moved` | `on_few_links_is_named` |
-| a clock that is set back | `two_rounds_longer_than_the_downtime`, `budget_outlasts_the_loss_of_both` |
-| a recorded frame | `is_not_taken_a_day_later` |
-| unnamed surveys | `another_ranging_address` |
-| `plan` is too hopeful | `foresees_its_stakes_own_share` |
-| a host without its folder | `lost_its_folder_leaves_a_flat_stake`, `a_replacement_repeats_no_row` |
-| `recovery` | `test_recovery_misses`, `of_instruments_too`, `weathered_only_by_widening`, `regain_their_accuracy`, `with_live_altimeters_such_ground`, `recovers_in_time`, `a_day_off_come_to_agree` |
-| short rounds in a partition | `partition_with_short_rounds` |
-| false alarms | `a_storm_names_no_stake`, `its_old_neighbours_lost`, `peers_were_moved_together`, `seldom_raises_the_whole_detector`, `at_the_edge_leave_no_gap`, `raise_no_opening`, `1_m_from_the_old` |
-| a false `cut` | `on_batteries_raises_no_cut` |
-| a field of crevasses | `a_field_of_crevasses_is_found` |
-| few receivers | `no_more_doubt_than_many`, `on_one_link_still_counts`, `when_ranges_end`, `the_real_mesh` |
-| shear, surges and slips | `with_hourly_rounds`, `after_their_ice_slipped`, `a_frozen_receiver_is_named`, `dies_before_a_surge`, `widens_too_and_reopens` |
-| slow reopening | `the_restart_at_a_change`, `with_a_tight_net`, `outlives_two_wipes`, `restart_with_one_wrong_time`, `whole_turns_of_the_ticks` |
-| radios that come right | `wrong_from_the_start_and_came_right` |
-| scarce radios | `on_800_bytes_an_hour`, `an_unusual_data_sheet`, `five_bytes_a_round`, `short_of_bytes_keeps`, `budget_is_lean` |
-| loose lobes | `a_ridge_keeps_both_images` |
-| a handheld beside a gap | `a_hectare_is_clear_beside`, `a_gap_that_ends_all_ranging` |
-| a handheld among sleeping stakes | `from_sleeping_stakes_within_ten` |
-| memory | `under_four_mib` |
+| row | bug | test | not shown |
+| --- | --- | --- | --- |
+| K104 | one copy after a death | `lost_two_hours_later` | |
+| K105 | a wipe of 25 hops | `wipe_that_leaves_some_disks` | |
+| K101 | a late refill | `though_its_link_has_got_worse` | |
+| K108 | refills' margins | `giver_restarts_where_frames_collide` | 1 in 8,000 |
+| K106 | one folder ends protection | `only_one_folder_has_collected` | |
+| K110 | a card that spoils more | `spoils_32_kib` | |
+| K4 | slow crevasses | `a_short_slow_crevasse_is_found` | |
+| K5 | a gap during an outage | `during_a_months_outage` | |
+| K6 | a late `cut` | `cannot_be_ranged_is_cut_within` | |
+| K8, K111 | the office's lease | `though_its_news_is_held_up` | |
+| K112 | the office's readings lag | `would_show_a_steady_crevasse` | a late listing; links left open |
+| K9 | a bar follows short moves | `set_back_by_2_m` | |
+| K10 | a bar is left behind | `where_the_old_speed_would_have_had_them` | |
+| K11 | a handheld and a slow crevasse | `30_cm_wide` | |
+| K1 | a new handheld after a wipe | `whose_district_was_wiped` | |
+| K2 | a bar drawn without places | `stakes_without_places_drew` | |
+| K12 | a slipping crack | none | |
+| K13 | restarts behind an outage | none | |
+| K14 | a running move on a handheld | `off_the_map_within_three_rounds` | |
+| K15 | a stake that was never heard | `in_an_uneven_layout` | |
+| K16 | a shared offset on thin ground | `mislead_nobody_on_thin_ground` | |
+| K17 | a small shared offset | `an_offset_of_a_few_metres` | |
+| K18 | a district of wrong receivers | `before_the_sound_ones_are_switched_on` | |
+| K19 | a wrong receiver among few | `only_two_receivers_misleads_nobody` | three or four |
+| K20 | few links, all wrong | `regions_hold_in_a_district_whose_few_links` | a receiver's own links |
+| K21 | a traverse bends | none | |
+| K22 | a group that is carried off | `with_most_of_its_receivers_closes` | |
+| K23 | late `moved` | `on_few_links_is_named` | |
+| K25, K118 | misdated readings | `all_stakes_restart_with_one_wrong_clock` | whole turns behind |
+| K26, K119 | a clock that is set back | `two_rounds_longer_than_the_downtime` | |
+| K113 | one key, two readings | `all_who_recorded_it_lost_their_disks` | |
+| K36, K121 | unnamed surveys | `another_ranging_address` | |
+| K27 | false crevasses | `1_m_from_the_old` | |
+| K24 | no `lost` | `vanishes_from_a_crowd` | five together |
+| K28 | the past changes | `readings_that_arrive_late` | |
+| K125 | `check` excuses gaps | `excuse_no_gap_at_another_time` | a crash in a sleep |
+| K124 | a host without its folder | `lost_its_folder_leaves_a_flat_stake`, `a_replacement_repeats_no_row` | |
+| K128 | a log's row under two ids | none | |
+| K122 | `plan` is too hopeful | `foresees_its_stakes_own_share` | |
+| K115 | `plan`'s batteries | `battery_depend_on_the_layout` | |
+| K127 | `plan` guesses | `two_unlabelled_polygons` | a mistyped position |
+| K33, K133 | no secret, or a stolen one | `without_a_secret_is_refused`, `though_its_only_beacon_lies`, `is_not_taken_a_day_later` | receipts on air |
+| K35, K136 | unauthenticated ranging | none | |
+| K29 | a season's storm | none | |
+| K129 | copies are never pruned | `stood_in_during_a_partition` | |
+| K130 | a full disk | `full_for_five_minutes` | the temporary folder |
+| K131 | `check`'s memory | none | |
+| outside-24 | `kept/` hides damage | `with_kept_as_without` | |
+| K43, K137 | a second head start | `budget_outlasts_the_loss_of_both` | |
+| K44, K138 | a radio without `ANSWERED` | none | |
+| K37, K39, K40, K41 | `recovery` | `test_recovery_misses`, `of_instruments_too`, `regain_their_accuracy`, `with_live_altimeters_such_ground`, `a_day_off_come_to_agree` | |
+| K38, K141 | `recovery` at full size | none | |
+| K45 | short rounds in a partition | `partition_with_short_rounds` | |
+| calls-5 | a short pause | `after_short_pauses` | |
+| known-203 | hourly rounds | `hourly_rounds_with_collisions` | |
+| K46 | a field of crevasses | `a_field_of_crevasses_is_found` | |
+| K139 | batteries miss the season | `would_last_a_season` | |
+| K140 | a gateway's capacity | none | |
+| K47, K142 | missed targets | `under_four_mib` | all but memory |
+| K30 | fixed altitudes | `an_even_slope_of_3_degrees` | |
+| K42 | a block that slipped | `widens_too_and_reopens` | |
+| K31 | dead stakes' bars | `a_tenth_of_the_stakes_dead` | |
+| K48 | a moving handheld | `on_a_snowmobile` | |
+| K49, K50 | a handheld shows little | `from_sleeping_stakes_within_ten`, `a_hectare_is_clear_beside` | |
+| K51, K151 | handhelds and inspections; stored outlines | none | |
+| K52 | false `opening` | `seldom_raises_the_whole_detector`, `at_the_edge_leave_no_gap`, `raise_no_opening` | |
+| K53 | false `cut` | `on_batteries_raises_no_cut` | |
+| K54 | false `lost` | `a_storm_names_no_stake`, `its_old_neighbours_lost` | |
+| K55 | false `moved` | `peers_are_moved_while_running` | |
+| K56 | few receivers | `no_more_doubt_than_many`, `on_one_link_still_counts`, `when_ranges_end`, `the_real_mesh` | |
+| K57 | two wrong receivers | `two_receivers_of_eight` | |
+| K58 | heavy loss closes ground | `keeps_its_place_at_90_percent_loss` | a storm's district |
+| K61 | shear and surges | `stays_open_with_hourly_rounds`, `after_their_ice_slipped`, `a_frozen_receiver_is_named`, `dies_before_a_surge` | |
+| K59, K145 | slow reopening | `the_restart_at_a_change`, `with_a_tight_net`, `outlives_two_wipes` | |
+| K60 | radios that come right | `wrong_from_the_start_and_came_right` | |
+| K62, K149 | scarce radios | `on_800_bytes_an_hour`, `an_unusual_data_sheet`, `five_bytes_a_round`, `short_of_bytes_keeps`, `budget_is_lean` | |
+| K63 | loose lobes | `a_ridge_keeps_both_images` | |
+| K143 | all keys wait | `one_host_of_twelve_does_not_survive` | 1,000 hosts |
+| K144, K147 | refusals that never end | none | |
+| K148, K150 | late submissions | none | |
+
+## Cases that did not show their bug
+
+| row | tried | result |
+| --- | --- | --- |
+| K12 | a crack that slips six times as fast as it opens, among 48 stakes 58 m apart | all of it was barred within an hour of the first alarm |
+| K13 | a third of a strip wiped and silenced behind 85% loss | safe on 4 seeds |
+| K19 | one of four receivers 5 m off, along a turn of the survey | coverage of 100% on 8 seeds |
+| K20 | an outlying receiver whose radio reads 5 m long | coverage of 100% on 4 seeds |
+| K112 | a crevasse of 10 cm a day among 24 stakes | the office listed it no later than the full record |
+
+## In 0.9.0
 
 Two were worse than the README said. With 6 of 8 receivers 4.5 m off along a strip of 40 stakes, coverage fell to between 12 and 40% on 3 of 4 seeds; on 20 stakes in a block it held on all 12.
 An obstacle of 4.5 m at a neck of five left usable stakes outside their regions on 17 of 30 seeds, where a mix of sizes had given 4 of 60. That has since been fixed.
 
-One could not be shown. The doubt about [a silent receiver beside a move](../receivers/moved-with-silent-receivers.md) is kept only in memory. But in 8 restarts of that case no stake left its region, and in 12 on the bench one stake did, once.
+One could not be shown, and has since been fixed. The doubt about [a silent receiver beside a move](../receivers/moved-with-silent-receivers.md) was kept only in memory. But in 8 restarts of that case no stake left its region, and in 12 on the bench one stake did, once.
 
 ## No longer true
 
@@ -58,7 +122,7 @@ One could not be shown. The doubt about [a silent receiver beside a move](../rec
 
 ## Moved to the limits
 
-These add to [the earlier arguments](limits-of-any-design.md).
+These add to [the earlier arguments](limits-of-any-design.md). Five were wrong, since a design could refuse or close the ground: the list of 0.8.0 and the silenced bank, which are now fixed, and the stakes that are set back, the unheard stake and the traverse, which are open bugs again.
 
 | limit | the two histories, or the arithmetic |
 | --- | --- |

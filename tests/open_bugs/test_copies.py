@@ -1,16 +1,13 @@
-"""Open bugs that leave a reading or an alarm with too few copies."""
+"""Open bugs that leave a reading with too few copies."""
 
 from contextlib import closing
 
-from icestake.engines.sim import run_sim
 from icestake.stake.ledger import records
 from icestake.stake.ledger.broadcast_replicas import RELAYS
 from icestake.stake.ledger.disk import Changes
 from icestake.stake.ledger.ledger import Ledger
 from icestake.storage.salvage import salvage
 from icestake.storage.sqlite import SqliteDisk, disk_path
-from icestake.world.scenario import load_scenario
-from tests.office.surveys import grid, rows_of
 from tests.open_bugs.marks import expect_failure
 from tests.stake.ledger.test_broadcast_replicas import DAY_ROUNDS, outlives_one_wipe
 from tests.stake.ledger.test_ledger import TRIANGLE, with_history
@@ -18,7 +15,6 @@ from tests.stake.ledger.test_load import COLLIDING, HUB, PEERS, ROUND_S, WIPED, 
 from tests.stake.ledger.test_season import collect
 from tests.storage.test_power_cuts import BLOCK_BYTES, copy_of, log_end, spoil_block
 from tests.storage.test_sqlite import some
-from tests.world.support import fault
 
 
 def test_a_dead_stakes_readings_outlive_a_disk_that_is_lost_two_hours_later(request):
@@ -38,19 +34,6 @@ def test_a_lost_stakes_readings_outlive_a_wipe_that_leaves_some_disks(request):
     assert outlives_one_wipe(chain, RELAYS)
     expect_failure(request, "spare copies go no further than 25 hops")
     assert outlives_one_wipe(chain, RELAYS + 2)
-
-
-def test_an_alarm_reaches_the_office_though_its_stake_restarted_while_the_gateway_was_off(tmp_path, request):
-    moved = fault("move", 3600, 0, 6, by_m=[12, 0])
-    faults = [fault("crash", 3300, 3000, 0), moved, fault("crash", 6000, 60)]
-    path = grid(tmp_path, 4, 4, (1, 3, 8, 12, 15), [0], duration_s=18_000, fault=faults)
-    run_sim(load_scenario(path), run := tmp_path / "run", 1)
-    raised, reported = (
-        {(row["kind"], row["about"]) for row in rows_of(each, "alarms")} for each in (run, run / "office")
-    )
-    assert ("moved", "s6") in raised and any(row["t_s"] > 9000 for row in rows_of(run / "office", "estimates"))
-    expect_failure(request, "an alarm waits for its receipt only in memory")
-    assert ("moved", "s6") in reported
 
 
 def test_a_refill_goes_on_after_its_giver_restarts_where_frames_collide(request):
@@ -80,7 +63,7 @@ def test_readings_that_only_one_folder_has_collected_are_still_protected(request
     assert readings <= {reading for node in others for reading in node.disk}
 
 
-def test_a_synced_reading_outlives_a_power_cut_that_spoils_16_kib(tmp_path, request):
+def test_a_synced_reading_outlives_a_power_cut_that_spoils_32_kib(tmp_path, request):
     (live := tmp_path / "live").mkdir()
     with closing(SqliteDisk(disk_path(live, "own"))) as disk:
         for number in range(1, 9):
@@ -88,7 +71,7 @@ def test_a_synced_reading_outlives_a_power_cut_that_spoils_16_kib(tmp_path, requ
         end, copy = log_end(disk.path), copy_of(disk.path, tmp_path / "cut")
     synced, _ = salvage(disk.path)
     assert len(synced) == 8
-    for block in range(4):
+    for block in range(8):
         spoil_block(f"{copy}-wal", end - block * BLOCK_BYTES, b"\xff")
     kept, _ = salvage(copy)
     expect_failure(request, "each commit is in one place")

@@ -22,7 +22,6 @@ from tests.office.surveys import icestake
 from tests.open_bugs.marks import expect_failure
 from tests.open_bugs.test_cuts import ON_BATTERIES
 from tests.record.planted import Planted
-from tests.record.promises.test_durable import restored_with_a_point
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
 
@@ -58,13 +57,6 @@ def test_rounds_that_a_host_skipped_excuse_no_gap_at_another_time(tmp_path, requ
     assert report.run.rounds == 20
     expect_failure(request, "skipped rounds are counted without their times")
     assert not report.holds
-
-
-def test_check_judges_a_folder_that_was_restored_from_a_backup(tmp_path, request):
-    report = restored_with_a_point(tmp_path, 9).check()
-    assert not report.promises["durable"].breaches
-    expect_failure(request, "the traffic that paid for its readings went with the folder")
-    assert "Cannot judge" not in report.text()
 
 
 def test_stakes_publish_by_the_time_that_they_gave_after_short_pauses(tmp_path, request):
