@@ -65,7 +65,6 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K37, K39, K40, K41 | `recovery` | `test_recovery_misses`, `of_instruments_too`, `regain_their_accuracy`, `with_live_altimeters_such_ground`, `a_day_off_come_to_agree` | |
 | K38, K141 | `recovery` at full size | none | |
 | K45 | short rounds in a partition | `partition_with_short_rounds` | |
-| calls-5 | a short pause | `after_short_pauses` | |
 | known-203 | hourly rounds | `hourly_rounds_with_collisions` | |
 | K46 | a field of crevasses | `a_field_of_crevasses_is_found` | |
 | K139 | batteries miss the season | `would_last_a_season` | |

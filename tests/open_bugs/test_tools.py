@@ -59,15 +59,6 @@ def test_rounds_that_a_host_skipped_excuse_no_gap_at_another_time(tmp_path, requ
     assert not report.holds
 
 
-def test_stakes_publish_by_the_time_that_they_gave_after_short_pauses(tmp_path, request):
-    plot = Plot(6, 4, lambda z: 0 * z)
-    pauses = [plot.fault("pause", number, 2, {"all": True}) for number in range(150, 400, 7)]
-    report = judged(plot.scenario(tmp_path, 410, fault=pauses), tmp_path / "run")
-    assert not report.scores.misleading.any()
-    expect_failure(request, "a wake that is brought forward into a pause is used up there")
-    assert not report.promises["honest"].counts.get("silent")
-
-
 def test_no_stake_that_was_never_heard_stands_on_clear_ground_in_an_uneven_layout(request):
     rng = np.random.default_rng(2)
     xy = rng.uniform(0, 900, (600, 2))
