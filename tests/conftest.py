@@ -1,6 +1,7 @@
 """Prepares every test run: one thread for linear algebra, seeded examples, and the stake's kernels compiled once."""
 
 import os
+import signal
 import subprocess
 import sys
 
@@ -9,6 +10,9 @@ from hypothesis import HealthCheck, settings
 
 # Before NumPy loads: each xdist worker would otherwise spin a thread on every core.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
+# A shell has its background jobs ignore SIGINT, and their children inherit that. Tests send it.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 
 # Neither chance nor a busy machine decides a test. To search further: --hypothesis-profile=explore
 settings.register_profile("steady", derandomize=True, deadline=None, suppress_health_check=[HealthCheck.too_slow])

@@ -79,7 +79,8 @@ class Widening:
         if (compared := shrunk | (counting & ~blank & (rows.slack_m > 0))).any():
             now, last = rows.take(compared), earlier.take(np.searchsorted(earlier.stake, stake[compared]))
             last = last.carried(now.t_s)
-            regained[compared] = now.slack_m > last.slack_m + TOLERANCE_M
+            unabsorbed_m = np.maximum((_axes_m(now) - _axes_m(last)).min(axis=1), 0) * ~quiet[compared]
+            regained[compared] = now.slack_m > last.slack_m + unabsorbed_m + TOLERANCE_M
             if (bound := shrunk[compared]).any():
                 shrunk[shrunk] = ~contains(now.take(bound), last.take(bound))
         slow = quiet & ~blank & ~(rows.growth_m_per_s >= self.least_growth * (1 - 1e-9))
@@ -164,6 +165,13 @@ class Widening:
         after_gap = (t_s >= (fault.start_s + fault.end_s) / 2) & (waited_s > GAP_ROUNDS * run.round_s)
         restarted = (fault.acts_as == "crash") & (last_s < fault.start_s) & (t_s >= fault.end_s)
         return first & (after_gap | restarted)
+
+
+def _axes_m(rows: Estimates) -> np.ndarray:
+    """Each region's least semi-axes. Growth that went into those was not absorbed by its slack."""
+    axes_m = np.full((len(rows), 2), np.inf)
+    np.minimum.at(axes_m, rows.owner, rows.ellipses[:, 2:4])
+    return axes_m
 
 
 class WideningVerdict:
