@@ -22,6 +22,6 @@ So a link is also barred while one end has no place and has found new neighbours
 | --- | --- | --- |
 | with the fix | 655 to 675 | 0 |
 
-**Cost.** Those surveys end with 6.8 to 7.2 ha clear, of 9 to 10. The old hole of a stake that is replanted far off stays barred until it is inspected, as that of one replanted nearby already did.
+**Cost.** Those surveys end with 6.8 to 7.2 ha clear, of 9 to 10. At five times each, the test cases `stakes-moved` and `plain-partition` lost nothing, `sliding-halves` up to 0.1 ha, and `replanted-corner` up to 0.5 of 8 to 13. The old hole of a stake that is replanted far off stays barred until it is inspected, as that of one replanted nearby already did.
 
 **Test.** `test_new_stakes_on_the_rims_of_a_gap_do_not_lift_its_bar`.
