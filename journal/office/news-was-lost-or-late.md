@@ -16,4 +16,6 @@ Entry: K109, K146, office-7
 
 **Left.** After an outage of under 60 rounds, lost news still waits up to 150 for its repeat.
 
-**Tests.** The last four of `test_lost_news.py`, which all failed before, and the last of `test_import.py`.
+**A slip.** The first version bounded the news that awaits receipts only on stakes that had heard of a gateway. `test_account.py` shows it.
+
+**Tests.** In `test_lost_news.py`, the four from `test_an_alarm_that_reached_no_office_outlasts_its_stakes_restart`, which all failed before; and the last of `test_import.py`.

@@ -12,4 +12,4 @@ Entry: office-6, public-24, public-25, outside-2
 
 **Also.** An office made in the folder above the user's own `scenario/` replaced that with its copy. It is now refused.
 
-**Tests.** In `test_sources.py`, from `test_sources_are_found_under_any_name_behind_links_and_inside_the_office` to `test_parcels_outlast_the_loss_of_their_files_first_block`, and the last.
+**Tests.** In `test_sources.py`, from `test_sources_are_found_under_any_name_behind_links_and_inside_the_office` to `test_parcels_outlast_the_loss_of_their_files_first_block`, and `test_the_users_own_scenario_is_not_replaced_by_the_offices_copy`.

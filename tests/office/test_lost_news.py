@@ -16,6 +16,7 @@ from icestake.stake.ports import Alarm, address
 from icestake.world.scenario import load_scenario
 from tests.office.desk import ESTIMATE, B
 from tests.office.surveys import gap, grid, icestake, losing, route, rows_of
+from tests.open_bugs.marks import expect_failure
 
 HOUR_S = 3600
 
@@ -118,3 +119,12 @@ def test_a_gateway_sets_aside_the_restart_that_its_wrong_clock_dated_ahead(desk)
         sent = [desk.report(t_s, *alarms, is_boot=True)]
         outlets.take(t_s, SimpleNamespace(estimate=ESTIMATE, fill=None, alarms=alarms, parcels=sent), [])
     assert desk.take("uplink").exit_code == 0 and standing_alarms(Record(desk.root / "office"))
+
+
+def test_a_restored_office_gets_its_lost_readings_from_the_stakes_within_a_day(tmp_path, monkeypatch, request):
+    office = simulate(tmp_path, monkeypatch, 66, restored_h=40, round_s=600, terrain={"max_speed_m_per_day": 1})
+    taken = {row["reading"] for row in rows_of(office.parent, "acks") if row["t_s"] < 24 * HOUR_S}
+    held = {row["reading"] for row in rows_of(office, "acks")}
+    assert taken & held
+    expect_failure(request, "a stake does not send a reading again once it has had its receipt")
+    assert taken <= held

@@ -6,10 +6,14 @@ import shutil
 from contextlib import closing
 from pathlib import Path
 
+import pyarrow as pa
 import pytest
 
 from icestake.office import importing
 from icestake.stake.ledger.disk import Changes
+from icestake.storage.csv_file import write_csv
+from icestake.storage.holdings import held_table
+from icestake.storage.lists import as_list
 from tests.office.desk import START, Desk, contents, parcel, some, values
 from tests.office.surveys import icestake, rows_of
 
@@ -173,3 +177,16 @@ def test_the_users_own_scenario_is_not_replaced_by_the_offices_copy(tmp_path):
     desk = Desk(tmp_path / "scenario", seed=7)
     before = desk.path.read_bytes()
     assert desk.take(desk.listing("crew.csv", []), out="..").exit_code == 2 and desk.path.read_bytes() == before
+
+
+def test_an_id_that_readings_has_given_its_range_is_no_second_reading(desk):
+    held = held_table([("s0", some(0, 1))], {})
+    renamed = held.set_column(1, "reading", pa.array([f"{held['reading'][0]}@40.0"]))
+    write_csv(as_list(pa.concat_tables([held, renamed]), desk.told[0].survey), desk.root / "all.csv")
+    assert desk.take("all.csv").exit_code == 0 and desk.held() == values(some(0, 1))
+
+
+def test_what_a_gateway_warns_of_is_shown_by_every_import(desk):
+    desk.gateway("west", 0, 9000.0, parcel(some(0, 3)))
+    (desk.root / "west" / "problems.txt").write_text("notice 3 was passed over\n")
+    assert all("notice 3 was passed over" in desk.take("west").stderr for _ in range(2))

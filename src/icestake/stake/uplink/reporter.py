@@ -133,11 +133,11 @@ class Reporter:
             self._hurry_readings(ledger)
         if output.alarms or self._is_boot:
             self._note_alarms(output)
+        self._restate()
         if not (self._is_on or self._heard):
             return output
         self._settle(self._receipts, self._released, ledger)
         self._receipts = []
-        self._restate()
         self._account.save(self._disk)
         if relay.gradient.height:
             self._send_news(-relay.gradient.height[0])
@@ -183,8 +183,10 @@ class Reporter:
 
     def _restate(self) -> None:
         """Daily, early in a period, so as to arrive before the next renewal. Or if too much lacks a receipt."""
-        account, period_s = self._account, renewals.period_s(self._model.round_s)
-        is_due = account.serial and self._now_s >= ((account.begun_s + RESTATE_S) // period_s + 1 / 3) * period_s
+        if not (account := self._account).serial:
+            return
+        period_s = renewals.period_s(self._model.round_s)
+        is_due = self._now_s >= ((account.begun_s + RESTATE_S) // period_s + 1 / 3) * period_s
         if is_due or len(self._owed) > MOST_AWAITED + 2 * len(account):
             if not self._owed:
                 account.drop_past(self._now_s, self._departures.holds)
