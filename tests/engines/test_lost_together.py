@@ -14,8 +14,9 @@ from icestake.record.machines import reports_in
 from icestake.record.run import open_run
 from icestake.storage.holdings import read_holdings
 from tests.engines.host.cut_off import CUT, MODULE, RACK
-from tests.engines.host.support import LOOPBACK, Fleet, acks, answer, eventually, fleet, frozen, line
+from tests.engines.host.support import LOOPBACK, PATIENCE_S, Fleet, acks, answer, eventually, fleet, frozen, line
 from tests.engines.test_retire import FOREVER_S, SPEEDUP
+from tests.open_bugs.marks import expect_failure
 from tests.world.support import write
 
 
@@ -138,3 +139,55 @@ def test_the_field_tools_refuse_an_empty_host_until_a_keeper_has_given_its_readi
         assert "has not got its earlier readings back" in refusal()
         hosts.start(1)
         eventually(lambda: not refusal() and "tape" in keys(hosts.runs[0]))
+
+
+def start_empty(hosts, *indices):
+    for index in indices:
+        hosts.hosts[index].kill()
+    for index in indices:
+        shutil.rmtree(hosts.runs[index])
+        shutil.rmtree(hosts.data[index])
+        hosts.start(index)
+
+
+def confirm_on_each(hosts, key, indices):
+    for index in indices:
+        answer(hosts.runs[index], f"s{2 * index}")
+        client.submit(hosts.runs[index], f"s{2 * index}", f"s{2 * index + 1}", 40.0, f"{key} {index}", 120)
+
+
+def test_a_clean_stop_does_not_hide_two_machines_that_ran_and_were_lost_after_it(tmp_path):
+    with fleet(tmp_path, write(tmp_path / "s", line(6), duration_s=FOREVER_S), 3, SPEEDUP) as hosts:
+        confirm_on_each(hosts, "first", range(3))
+        for index in range(3):
+            hosts.hosts[index].process.terminate()
+            hosts.hosts[index].process.wait(PATIENCE_S)
+        for index in (0, 1):
+            hosts.start(index)
+        confirm_on_each(hosts, "lost", [0])
+        start_empty(hosts, 0, 1)
+        hosts.start(2)
+        confirm_on_each(hosts, "last", range(3))
+    assert "hosts 0, 1 fell silent together" in "".join(gather(hosts.runs).doubts)
+
+
+@pytest.mark.parametrize("has_backups", [False, True])
+def test_a_host_that_is_lost_with_both_its_keepers_is_missed(tmp_path, request, has_backups):
+    with fleet(tmp_path, write(tmp_path / "s", line(12), duration_s=FOREVER_S), 6, SPEEDUP) as hosts:
+        confirm_on_each(hosts, "first", range(6))
+        with frozen(*(hosts.hosts[index] for index in (0, 2, 4))):
+            backups = [shutil.copytree(run, tmp_path / f"old {run.name}") for run in hosts.runs[::2]]
+            for backup, data in zip(backups, hosts.data[::2], strict=True):
+                shutil.rmtree(backup / "disks")
+                shutil.copytree(next(data.iterdir()), backup / "disks")
+        confirm_on_each(hosts, "lost", [0])
+        if not has_backups:
+            start_empty(hosts, 0, 2, 4)
+            confirm_on_each(hosts, "last", (0, 2, 4))
+    for data in hosts.data[1::2]:  # on a busy machine, these may have stood in for a keeper
+        for path in data.glob("*/mirror/[024]-*") if has_backups else ():
+            path.unlink()
+    found = gather(hosts.runs[1::2] + backups if has_backups else hosts.runs)
+    if has_backups:
+        expect_failure(request, "no other host notes how long it went on hearing those three")
+    assert "lost 0" in listed(found) or "hosts 0, 2, 4 fell silent together" in "".join(found.doubts)

@@ -55,6 +55,7 @@ class Sign(IntEnum):
     ALIVE = 2  # a hash of its machine's name, and how far the report in its folder goes
     RETIRED = 3  # a host that it has given up
     ENDED = 4
+    HEARD = 5  # a host that it deals with, and the life in which it has heard that one
 
 
 def sign(kind: Sign, t_s: float, subject: int = 0, value: float = 0.0) -> Ack:

@@ -26,6 +26,7 @@ class LoggedLife:
     has_ended: bool = False
     follows: dict[int, int] = field(default_factory=dict)  # the life whose log it found on its disk, and that size
     retired_s: dict[int, float] = field(default_factory=dict)  # when it last learnt that each host was retired
+    heard_s: dict[Name, float] = field(default_factory=dict)  # when it first heard other lives
 
     def take(self, end: int, entry: Ack, is_home: bool) -> None:
         subject, kind, value = entry.reading[:3]
@@ -38,6 +39,8 @@ class LoggedLife:
                 self.follows[subject] = int(value)
             case Sign.RETIRED:
                 self.retired_s[subject] = entry.t_s
+            case Sign.HEARD:
+                self.heard_s[subject, int(value)] = entry.t_s
             case Sign.ENDED:
                 self.has_ended = True
 
@@ -55,7 +58,9 @@ def lost_together(lives: Mapping[Name, LoggedLife], reported_s: Mapping[Name, fl
     hosts, lasting = set[int](), list[_Silence]()
     for silence in sorted(_silences(lives, reported_s)):
         lasting = [each for each in lasting if each.end_s > silence.start_s]
-        if others := {each.host for each in lasting if is_one_machine or each.machine != silence.machine}:
+        if others := {each.host for each in lasting if is_one_machine or each.machine != silence.machine} - {
+            silence.host
+        }:
             hosts |= others | {silence.host}
         lasting.append(silence)
     return sorted(hosts)
@@ -80,13 +85,19 @@ def _silences(lives: Mapping[Name, LoggedLife], reported_s: Mapping[Name, float]
             of_host[host].append((number, life))
         for other, t_s in life.retired_s.items():
             retired_s[other].append(t_s)
+    heard_s = dict(sorted((each for life in lives.values() for each in life.heard_s.items()), reverse=True))
+    for host, number in heard_s.keys() - lives.keys() - reported_s.keys():  # lost with every copy of its log
+        following = next((life for other, life in of_host[host] if other > number), None)
+        if following and not following.follows and following.first_s > heard_s[host, number]:
+            yield _Silence(heard_s[host, number], following.first_s, host, following.machine)
     for host, own in of_host.items():
         for place, (number, life) in enumerate(own):
             later = [each for _, each in own[place + 1 :]]
             has_folder = (host, number) in reported_s and reported_s[host, number] >= life.reported_s
             is_followed = any(each.follows.get(number, 0) >= life.signed_bytes for each in later)
             has_disk = is_followed if later else life.is_home  # a later life may have been given the log back
-            if not (life.has_ended or has_folder or has_disk):
+            is_last = life.has_ended and not later  # otherwise unknown lives may have come between
+            if not (is_last or has_folder or has_disk):
                 ends_s = *(each.first_s for each in later), *(t_s for t_s in retired_s[host] if t_s > life.last_s)
                 if (end_s := min(ends_s, default=math.inf)) > life.last_s:
                     yield _Silence(life.last_s, end_s, host, life.machine)

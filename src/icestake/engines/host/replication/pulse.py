@@ -15,17 +15,21 @@ class Pulse:
         self._network, self._mirror, self._now_s, self._born_s = network, mirror, now_s, now_s()
         self._told: tuple[float, int] | None = None
         self._retired = frozenset[int]()
+        self._heard = set[tuple[int, int]]()
 
     def beat(self, reported_s: float, returns: int) -> None:
         """Takes how far the report in the host's folder goes, and a count of the hosts that it has seen return."""
         network, news = self._network, (reported_s, returns)
-        if self._told == news and self._retired == network.retired:
+        heard = {(host, network.life_of(host)) for host in network.watched if network.life_of(host)}
+        if (self._told, self._retired, self._heard) == (news, network.retired, heard):
             return
         if not (self._told or reported_s > -math.inf or self._mirror.bytes_of({network.index})):
             return  # with anything to copy, the first host to start would search all the others for keepers
         now_s, machine = self._now_s(), zlib.crc32(network.hosts[network.index].name.encode())
         signs = [] if self._told else [sign(Sign.FOLLOWS, self._born_s, *self._mirror.found)]
         signs += [sign(Sign.RETIRED, now_s, host) for host in sorted(network.retired - self._retired)]
+        signs += [sign(Sign.HEARD, now_s, *name) for name in sorted(heard - self._heard)]
+        self._heard = heard
         self._mirror.add_synced([*signs, sign(Sign.ALIVE, now_s, machine, reported_s)])
         self._told, self._retired = news, frozenset(network.retired)
 
