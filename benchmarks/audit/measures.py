@@ -6,7 +6,7 @@ import numpy as np
 
 from benchmarks.audit.findings import Findings
 from benchmarks.audit.record import Record, inside
-from benchmarks.audit.truth import DOWN, Truth
+from benchmarks.audit.truth import DOWN, Fault, Truth
 
 
 class Scores(NamedTuple):
@@ -101,8 +101,15 @@ def check_returns(truth: Truth, scores: Scores, found: Findings) -> None:
 
 
 def episodes(truth: Truth) -> list[tuple[float, float, np.ndarray]]:
+    """Those of faults, and those of nothing but flat batteries."""
+    real = _joined(truth, [fault for fault in truth.faults if "flat" not in fault.table])
+    flat = [each for each in _joined(truth, truth.faults) if not any(each[0] <= other[0] <= each[1] for other in real)]
+    return sorted(real + flat, key=lambda each: each[0])
+
+
+def _joined(truth: Truth, faults: list[Fault]) -> list[tuple[float, float, np.ndarray]]:
     joined: list[tuple[float, float, np.ndarray]] = []
-    for fault in sorted(truth.faults, key=lambda fault: fault.start_s):
+    for fault in sorted(faults, key=lambda fault: fault.start_s):
         end_s = fault.start_s if fault.is_endless else fault.end_s
         if joined and fault.start_s <= joined[-1][1] + 10 * truth.round_s:
             joined[-1] = joined[-1][0], max(joined[-1][1], end_s), joined[-1][2] | fault.stakes
@@ -125,7 +132,13 @@ def ten_running(good: np.ndarray) -> np.ndarray:
 def check_recovery(record: Record, scores: Scores, found: Findings) -> list[str]:
     truth, statuses = record.truth, []
     every = episodes(truth)
-    for (start_s, end_s, own), next_s in zip(every, [*(each[0] for each in every[1:]), np.inf], strict=False):
+    flat = [fault for fault in truth.faults if "flat" in fault.table]
+    real_starts_s = {fault.start_s for fault in truth.faults if "flat" not in fault.table}
+    for place, (start_s, end_s, own) in enumerate(every):
+        later = every[place + 1 :]
+        shares = np.cumsum([each[2].sum() for each in later]) / len(truth.ids)
+        ending = (each[0] for each, share in zip(later, shares, strict=True) if each[0] in real_starts_s or share > 0.1)
+        next_s = next(ending, np.inf)
         before = np.flatnonzero(truth.ends_s <= start_s)[-10:]
         if len(before) < 10 or min(next_s, truth.ends_s[-1]) - end_s < 60 * truth.round_s:
             statuses.append("unchecked")
@@ -133,6 +146,8 @@ def check_recovery(record: Record, scores: Scores, found: Findings) -> list[str]
         eligible = (
             (truth.planted_s <= start_s) & (record.lost_until_s <= truth.ends_s[before[0]]) & spared(truth, end_s)
         )
+        for fault in (each for each in flat if each.start_s <= end_s + 60 * truth.round_s):
+            eligible &= ~fault.stakes
         good, last = np.ones(truth.rounds, bool), []
         for stakes in (eligible, *[eligible & own] * bool((eligible & own).sum() >= 30)):
             coverage = scores.coverage(stakes)

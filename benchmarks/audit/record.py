@@ -99,7 +99,7 @@ def read_faults(record: Record, declared: Path | None, found: Findings) -> None:
     if "power" in truth.settings:
         flat_s = _flat_s(record)
         for start_s in np.unique(flat_s[np.isfinite(flat_s)]):
-            truth.add_fault({"kind": "crash", "start_s": start_s}, flat_s == start_s)
+            truth.add_fault({"kind": "crash", "start_s": start_s, "flat": True}, flat_s == start_s)
 
 
 def _flat_s(record: Record) -> np.ndarray:

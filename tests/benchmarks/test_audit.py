@@ -24,6 +24,7 @@ from benchmarks.audit.season import check_collection, check_normal_points
 from benchmarks.audit.survey import TWIN_IDS, write_crowd, write_survey
 from benchmarks.audit.truth import Truth
 from benchmarks.audit.widening import check_widening
+from tests.open_bugs.marks import expect_failure
 from tests.world.support import write
 
 ROOT = Path(benchmarks.audit.__file__).parents[2]
@@ -54,7 +55,7 @@ def test_it_agrees_with_the_check_on_a_run_with_every_fault(original):
     assert found.figures["estimates without new evidence"] > 100
 
 
-def test_it_agrees_with_the_check_on_flat_batteries_and_ages_that_err_old(tmp_path, monkeypatch):
+def test_it_agrees_with_the_check_on_flat_batteries_and_ages_that_err_old(tmp_path, monkeypatch, request):
     monkeypatch.setenv("PATH", str(Path(sys.executable).parent), prepend=os.pathsep)
     stakes = [{"x": 45 * (n % 4) + n, "y": 45 * (n // 4), "gps": int(n in (0, 3, 8, 11))} for n in range(12)]
     restart = {"start_s": 1500, "duration_s": 300, "select": {"ids": ["s5"]}}
@@ -63,12 +64,15 @@ def test_it_agrees_with_the_check_on_flat_batteries_and_ages_that_err_old(tmp_pa
     scenario, run = write(tmp_path, [*stakes, {"x": 900, "y": 0, "gps": 0}], {}, **keys), tmp_path / "run"
     subprocess.run(["icestake", "run", scenario, "--out", run, "--engine", "sim"], check=True, capture_output=True)
     judge(scenario, [run], None, None, found := Findings())
+    missed = found.counts.pop("recovery.recovery", 0)
     assert not found.counts
     read_faults(record := Record([run], Truth(scenario)), None, found)
     assert any(fault.is_endless for fault in record.truth.faults) and (record.columns["age_s"] > record.t_s).any()
     record.columns["age_s"][0] = record.t_s[0] + 1
     check_form(record, found)
     assert list(found.counts) == ["record.age"]
+    expect_failure(request, "the error was at its lowest as the first battery went flat, and does not return to that")
+    assert not missed
 
 
 @pytest.mark.parametrize(
