@@ -83,6 +83,8 @@ def _first_hidden(path: Path, log: Path) -> bytes | None:
     """
     index, data = read(Path(f"{path}-shm")).ljust(_INDEX.size, b"\0"), read(log)
     indexed, indexed_salt = _INDEX.unpack_from(index)
+    if len(data) > _HEADER_BYTES:  # a power cut may end the file inside the frame that pads its last commit
+        data += bytes((_HEADER_BYTES - len(data)) % (_FRAME.size + _PAGE_BYTES))
     if not (frames := _current(data)) and not (indexed and data):
         return None
     salt = data[16:24]
