@@ -203,6 +203,9 @@ def test_changes_before_the_start_add_up_and_strand_nothing(tmp_path):
     provision(tmp_path, "--start", (datetime.now(UTC) + timedelta(days=9)).isoformat())
     settings(tmp_path / "fleet", "radio.budget_bytes_per_hour=3000")
     assert "3000" in settings(tmp_path / "fleet", f"{BOUND}=6").output
+    assert settings(tmp_path / "fleet", "gps.interval_s=900", "--at", "+30d").exit_code == 0
+    updates = Updates(partial(load_config, at_home(tmp_path / "fleet")), Clock(), [tmp_path / "fleet"])
+    assert updates.report()["settings"]["changes"] == {"radio.budget_bytes_per_hour": 3000, BOUND: 6}
 
 
 def at_home(fleet):

@@ -311,3 +311,18 @@ def test_without_a_shadow_a_disk_that_was_written_over_counts_as_damaged(path):
             disk.peers()
         disk.set_aside()
         assert sorted(read_disk(path)) == sorted(some(5))
+
+
+def test_a_disk_outlasts_a_copy_that_stalls_with_each_file_cut_to_nothing(path):
+    """In a process of its own, since a mapped index that is cut short would end it."""
+
+    def copy_slowly():
+        with closing(SqliteDisk(path)) as disk:
+            disk.commit(Changes(add=some(5)))
+            for ending in "", "-shm", "-wal":
+                os.truncate(f"{path}{ending}", 0)
+                disk.keep_in_place()
+
+    (process := multiprocessing.get_context("fork").Process(target=copy_slowly, daemon=True)).start()
+    process.join(120)
+    assert process.exitcode == 0 and sorted(read_disk(path)) == sorted(some(5))

@@ -46,8 +46,8 @@ def issue(fleet: Path, changes: Changes, at: datetime | timedelta, is_collected:
         fcntl.flock(key_file, fcntl.LOCK_EX)
         key, public = _key(key_file.read(), config.office_key, fleet), bytes.fromhex(config.office_key or "")
         last = _newest(fleet, public)
-        before = last.changes_at(now_s)
-        after = (last.after if changes and not last.at_s else before) | changes
+        before = last.changes_at(max(now_s, 0) if changes else now_s)
+        after = before | changes
         _refuse_harm(config.told, changed := _told(sample, after), fleet)
         if at_s > 0 and not is_collected:
             _refuse_stranding(_told(sample, before), changed)

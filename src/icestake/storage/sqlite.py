@@ -36,6 +36,7 @@ PRAGMA cache_size = 32;
 """
 _LOG_BYTES = 288 << 10  # about the length at which that checkpoint makes the log start over
 _READ_BYTES = 1 << 14
+_INDEX_BYTES = 1 << 15  # of `-shm`, for a log of up to 4,062 frames
 _TABLES = """
 CREATE TABLE logs (
     peer INTEGER, t_s INTEGER, a INTEGER, b INTEGER, key TEXT, range_m REAL, count INTEGER, lead_s INTEGER,
@@ -468,6 +469,9 @@ def _finish_setting_aside(path: Path) -> None:
 
 def _close_untouched(connection: sqlite3.Connection, path: Path) -> None:
     """The last connection to close would copy the log into the file, by an index that no longer fits it."""
+    with suppress(OSError):
+        if os.path.getsize(f"{path}-shm") < _INDEX_BYTES:
+            os.truncate(f"{path}-shm", _INDEX_BYTES)
     with suppress(sqlite3.Error), closing(sqlite3.connect(f"{path.absolute().as_uri()}?mode=ro", uri=True)) as last:
         with suppress(sqlite3.Error):
             last.execute("PRAGMA schema_version")
@@ -485,6 +489,9 @@ def _stamps_of(path: str) -> dict[object, object]:
         with suppress(OSError):
             found = os.stat(name)
             stamps[found.st_dev, found.st_ino] = found.st_size, found.st_mtime_ns
+    with suppress(OSError):  # readers write to the index too. It is mapped, so using one that is cut short is fatal
+        found = os.stat(f"{path}-shm")
+        stamps[found.st_dev, found.st_ino] = found.st_size >= _INDEX_BYTES
     return stamps
 
 
