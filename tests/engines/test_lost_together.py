@@ -191,3 +191,16 @@ def test_a_host_that_is_lost_with_both_its_keepers_is_missed(tmp_path, request, 
     if has_backups:
         expect_failure(request, "no other host notes how long it went on hearing those three")
     assert "lost 0" in listed(found) or "hosts 0, 2, 4 fell silent together" in "".join(found.doubts)
+
+
+def test_two_empty_hosts_do_not_vouch_for_each_other_while_their_other_keeper_is_down(tmp_path):
+    with fleet(tmp_path, write(tmp_path / "s", line(6), duration_s=FOREVER_S), 3, SPEEDUP) as hosts:
+        confirm_on_each(hosts, "first", range(3))
+        hosts.hosts[2].kill()
+        start_empty(hosts, 0, 1)
+        answer(hosts.runs[0], "s2")
+        met_s = hosts.now_s()
+        eventually(lambda: any(report["last_s"] > met_s + 10 * SPEEDUP for report in reports_in(hosts.runs[0])))
+        assert reports_in(hosts.runs[0])[0]["lacks_readings"]
+        hosts.start(2)
+        eventually(lambda: not reports_in(hosts.runs[0])[0]["lacks_readings"])

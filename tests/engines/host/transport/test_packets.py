@@ -32,3 +32,10 @@ def test_a_message_arrives_whole_in_any_order_or_not_at_all(size, random):
     joiner = Joiner()
     assert [joiner.join("a", body) for body in bodies] == [None] * (len(bodies) - 1) + [message]
     assert not any(joiner.join("a", body) for body in bodies[1:] * 2)
+
+
+def test_hosts_of_release_0_9_0_are_not_heard_since_they_would_take_a_keys_loser_for_its_winner(monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(packets, "VERSION", 3)
+        datagram = packets.seal(b"key", 1, packets.Packet(packets.Kind.CLAIM, 0, 7, 0, b""))
+    assert packets.unseal(b"key", 1, datagram) is None

@@ -124,10 +124,10 @@ class Acknowledgements:
 
     @property
     def is_refilled(self) -> bool:
-        """Whether one of its usual keepers has given back all that it has."""
+        """Whether its usual keepers have given back all that they have. Either may have lost its own disk."""
         if not (self._mirror and self._catch_up):
             return True
-        return not (self.is_catching_up or self._mirror.usual_keepers() <= self._catch_up.awaited)
+        return not (self.is_catching_up or self._mirror.usual_keepers() & self._catch_up.awaited)
 
     @property
     def is_short_of_keepers(self) -> bool:
