@@ -10,7 +10,8 @@ Entry: new
 
 At first it asked nothing, and copied whenever three heartbeats were lost, and two of the twelve seeds of `test_logs_agree_within_50_rounds...` ended with copies on their way between sound stakes.
 Asking after 22 rounds mended that, but sound stakes were then asking each other at the end of 3 of the 15 seeds of `test_only_losing_both_disks...`. The time at which a peer was
-last heard was also up to 8 rounds stale. It is now exact for these peers.
+last heard was also up to 8 rounds stale. It is now exact for these peers. In a crowd their frames also went unopened, as `test_sifting_changes_nothing...` showed, so a silence
+counts only from when the watch began, and their frames are opened from then on.
 
 **Still open (K104).** Measured readings wait 22 hours as before. About 3% of links are out at any time, for two hours on average, and each such outage would copy a whole log. No shorter wait was measured.
 

@@ -41,7 +41,7 @@ class Copies:
         self._heard_s, self._listening_s = -math.inf, now_s  # the last frame, and the first after a silence
         self._near: list[int] = []  # as of the last review
         self._keepers: set[int] = set()  # of uncollected readings of this stake's own links
-        self.partners: set[int] = set()  # the other ends of its uncollected submissions
+        self.partners: dict[int, float] = {}  # the other ends of its uncollected submissions, watched since then
         self._asked_s: dict[int, float] = {}  # when each of them was asked in its present silence
         self._spared: dict[int, set[Reading]] = {}  # by keeper that has refused them in its present life
         self._released: set[tuple[int, Reading]] = set()  # so they are not passed on to that end again
@@ -95,16 +95,25 @@ class Copies:
                 for peer in sorted(book.tallies)
             }
             is_releasing = self._release(book, outbox, logs, set(near) - silent, now_s)
-            self._add_copies(book, logs, away, silent, near)
+            self._add_copies(book, logs, away, silent, near, now_s)
             self._seen, self._is_unfinished = (away, silent, book.copies_changed), is_releasing
         is_watching = self._keepers or self.partners or self._spared or self._is_unfinished
         self.due_s = now_s + (WATCH_ROUNDS * self._round_s if is_watching else max(REVIEW_S, 4 * self._round_s))
+        for each in self.partners:
+            at_s, rounds = (
+                (self._asked_s[each], ANSWER_ROUNDS) if each in self._asked_s else (self._last_s(each), QUIET_ROUNDS)
+            )
+            if now_s < (turns_s := at_s + rounds * self._round_s) < self.due_s:
+                self.due_s = turns_s
         return away if is_news and near else None
+
+    def _last_s(self, partner: int) -> float:
+        return max(self._senders.heard_s.get(partner, -math.inf), self.partners[partner])
 
     def to_ask(self, now_s: float) -> list[int]:
         """Before `review`: the partners that have just fallen quiet. An answer costs less than copies."""
-        heard_s, asked_s, quiet_s = self._senders.heard_s, self._asked_s, now_s - QUIET_ROUNDS * self._round_s
-        quiet = (each for each in self.partners if heard_s.get(each, self._listening_s) < quiet_s)
+        asked_s, quiet_s = self._asked_s, now_s - QUIET_ROUNDS * self._round_s
+        quiet = (each for each in self.partners if self._last_s(each) <= quiet_s)
         self._asked_s = {each: asked_s.get(each, now_s) for each in quiet}
         return sorted(self._asked_s.keys() - asked_s)
 
@@ -119,7 +128,9 @@ class Copies:
         rounds = min(max(REFILL_ROUNDS - self._means.last_tries_rounds - needed, SETTLE_ROUNDS[0]), SETTLE_ROUNDS[1])
         return self._listening_s + rounds * self._round_s
 
-    def _add_copies(self, book: Log, logs: _Logs, away: Set[int], silent: Set[int], near: list[int]) -> None:
+    def _add_copies(
+        self, book: Log, logs: _Logs, away: Set[int], silent: Set[int], near: list[int], now_s: float
+    ) -> None:
         own = self._own
         shared = {
             entry.reading
@@ -148,7 +159,7 @@ class Copies:
         book.unkept = frozenset(unkept)
         watched = [each for each in chain(new, *logs.values()) if self._is_watched(each) and each.peer not in away]
         self._keepers = {each.peer for each in watched if each.is_copy(own)}
-        self.partners = {each.peer for each in watched if not each.is_copy(own)}
+        self.partners = {each.peer: self.partners.get(each.peer, now_s) for each in watched if not each.is_copy(own)}
         self._keepers.update(self._spared.keys() & set(near))
 
     def _is_watched(self, entry: Entry) -> bool:

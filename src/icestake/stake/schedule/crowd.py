@@ -63,7 +63,7 @@ class Crowd:
         if neighbours.rankings != self._rankings or neighbours.turns(CENSUS_ROUNDS) or neighbours.vacancy(now_s):
             self._rankings = neighbours.rankings
             lives.clear()
-        self.expect((*self._ledger.awaited, *self._ledger.senders.unheard))
+        self.expect((*self._ledger.awaited, *self._ledger.senders.unheard, *self._ledger.copies.partners))
         kept = [
             frame
             for frame in frames
