@@ -11,6 +11,7 @@ from benchmarks.instrument_faults import WIDE_SEEDS
 from benchmarks.trial import run_trial
 from icestake.world.builtin import Layout, Survey, survey
 from icestake.world.scenario import load_scenario
+from tests.open_bugs.marks import expect_failure
 
 STAKES = 120
 
@@ -22,16 +23,13 @@ def test_random_faults_break_no_promise(seed):
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3, WIDE_SEEDS + 1, WIDE_SEEDS + 2, WIDE_SEEDS + 3])
-def test_random_faults_of_instruments_too_break_no_promise(seed):
+def test_random_faults_of_instruments_too_break_no_promise(seed, request):
     trial = run_seed(seed, STAKES)
-    if seed == WIDE_SEEDS + 3 and trial.broken == ["recovery"]:
+    if seed == WIDE_SEEDS + 3:
+        assert set(trial.broken) <= {"recovery"}, trial.breaches()
         for breach in trial.check["promises"]["recovery"]["breaches"]:
             assert "coverage" not in breach["message"] and "median error" not in breach["message"], trial.breaches()
-        pytest.xfail("with three receivers, median reach does not return")
-    if seed == 1 and trial.broken == ["recovery"]:
-        for breach in trial.check["promises"]["recovery"]["breaches"]:
-            assert "coverage" not in breach["message"] and "median reach" not in breach["message"], trial.breaches()
-        pytest.xfail("median error does not always return after random faults")
+        expect_failure(request, "with three receivers, median reach does not return")
     assert not trial.broken, f"{trial.breaches()}\nreplay: {replay_command(seed, STAKES)}"
 
 

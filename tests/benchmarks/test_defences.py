@@ -65,7 +65,7 @@ def six_hour_storm(kind: str) -> Survey:
 
 
 @pytest.mark.parametrize("kind", ["silence", "partition"])
-def test_a_six_hour_storm_is_weathered_only_by_widening(tmp_path, kind, request):
+def test_a_six_hour_storm_is_weathered_only_by_widening(tmp_path, kind):
     """The small built-in storms end before the ice has left even a region that never grew."""
     scenario = load_scenario(six_hour_storm(kind).write(tmp_path))
     calm = run(storm.without_faults(scenario, tmp_path), tmp_path / "calm", 1)
@@ -75,10 +75,6 @@ def test_a_six_hour_storm_is_weathered_only_by_widening(tmp_path, kind, request)
     if kind == "silence":
         off = storm.judge(run(scenario, tmp_path / "off", 1, ["widening"]))
         assert any("coverage" in line for line in missed(list(off)))
-        assert all(line.startswith("promises broken: 1 (recovery)") for line in missed(on)), text
-        breaches = outcome.report.to_json()["promises"]["recovery"]["breaches"]
-        assert not any(word in each["message"] for each in breaches for word in ("coverage", "median error")), text
-        request.applymarker(pytest.mark.xfail(strict=False, reason="reach can stay wide after a surge in a storm"))
     assert not missed(on), text
 
 

@@ -3,6 +3,7 @@ import pytest
 from benchmarks.realworld import CASES, LEAST_USABLE, NEEDS_DATA, make_case, run_case
 from benchmarks.trial import DATA
 from icestake.world.scenario import load_scenario
+from tests.open_bugs.marks import expect_failure
 
 needs_data = pytest.mark.skipif(not DATA.is_dir(), reason="the real data are not part of the repository")
 
@@ -24,5 +25,5 @@ def test_the_real_mesh_is_placed_honestly(request):
     trial = run_case("michigan", seed=1, stakes=100, data=DATA, keep=None, workers=1)
     assert not trial.broken, trial.breaches()
     assert trial.figures["placed"] == 7
-    request.applymarker(pytest.mark.xfail(strict=False, reason="among few receivers, two regions of seven pass 5 m"))
+    expect_failure(request, "among few receivers, two regions of seven pass 5 m")
     assert trial.figures["usable"] >= LEAST_USABLE

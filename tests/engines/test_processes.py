@@ -163,7 +163,12 @@ def own_bytes(tmp_path_factory):
     return sum(own_bytes) / len(own_bytes)
 
 
-@pytest.mark.xfail(not HAS_IMMORTALS, reason="a stake writes to more of the pages that it inherits, and takes 5.4 MiB")
+@pytest.mark.xfail(
+    not HAS_IMMORTALS,
+    strict=True,
+    raises=AssertionError,
+    reason="a stake writes to more of the pages that it inherits, and takes 5.4 MiB",
+)
 def test_a_real_stake_takes_under_four_mib_late_in_a_run(own_bytes):
     assert own_bytes < 3.9 * 2**20
 

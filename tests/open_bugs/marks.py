@@ -11,10 +11,9 @@ def expect_failure(request: pytest.FixtureRequest, reason: str) -> None:
 
 
 def may_miss_recovery(request: pytest.FixtureRequest, broken: Collection[str]) -> None:
-    """No other promise may be broken. The mark is not strict, since any change to a stake's traffic is a new draw."""
+    """No other promise may be broken."""
     assert set(broken) <= {"recovery"}
-    reason = "error or reach does not always return in time"
-    request.applymarker(pytest.mark.xfail(strict=False, raises=AssertionError, reason=reason))
+    expect_failure(request, "error or reach does not always return in time")
     assert not broken
 
 

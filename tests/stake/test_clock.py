@@ -22,6 +22,7 @@ from icestake.stake.stake import Stake
 from icestake.storage.memory import MemoryDisk
 from icestake.world.builtin import Layout, survey
 from icestake.world.scenario import load_scenario
+from tests.open_bugs.marks import expect_failure
 from tests.stake.net import BOX, SEED, SHEET
 
 CASES = Path(__file__).parents[1] / "cases"
@@ -77,9 +78,7 @@ def test_clocks_that_are_a_day_off_come_to_agree(tmp_path, request):
     broken = {name: each.breaches for name, each in report.promises.items() if not each.holds}
     assert set(broken) <= {"recovery"} and report.series["usable_share"][-1] >= 0.9
     assert all("median error" in each.message for each in broken.get("recovery", ()))
-    request.applymarker(
-        pytest.mark.xfail(strict=False, reason="median error can stay high after half the disks are wiped")
-    )
+    expect_failure(request, "median error can stay high after half the disks are wiped")
     assert not broken
 
 
@@ -99,8 +98,7 @@ def test_stakes_that_restart_with_one_wrong_time_take_that_of_those_that_kept_ru
     assert alarmed(report) == set(ids[:wrong])
     assert all(abs(ahead_s) < 120 for stake, ahead_s in epochs_ahead_s(report).items() if stake not in ids[:wrong])
     if wrong == 30 and error.get("step_s", 0) > 0:
-        reason = "a sixth of the stakes are still wide 36 rounds after most of them restarted"
-        request.applymarker(pytest.mark.xfail(reason=reason, raises=AssertionError))
+        expect_failure(request, "a sixth of the stakes are still wide 36 rounds after most of them restarted")
     assert report.series["usable_share"][-1] >= 0.9
 
 
@@ -115,8 +113,7 @@ def test_a_clock_that_is_whole_turns_of_the_ticks_ahead_is_found_out(tmp_path, r
     assert wrong > 1 or max(report.run.record.table("acks")["last_s"].to_pylist()) < DAY_S
     assert report.scores.reach_m[-1].max() < 90  # every stake is placed to within the radio's range
     if disk == "empty":
-        reason = "one draw in four has a stake still wide 24 rounds after a wipe"
-        request.applymarker(pytest.mark.xfail(reason=reason, raises=AssertionError))
+        expect_failure(request, "one draw in four has a stake still wide 24 rounds after a wipe")
     assert report.scores.reach_m[-1].max() < 20
 
 
@@ -464,6 +461,8 @@ def test_the_loss_of_both_disk_and_clock_leaves_regions_honest_and_only_the_epoc
     assert promises["honest"].holds and promises["widening"].counts.keys() <= {"epoch"}
 
 
-@pytest.mark.xfail(strict=True, reason="with no disk and a clock at zero, a stake takes the head start again")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="with no disk and a clock at zero, a stake takes the head start again"
+)
 def test_the_budget_outlasts_the_loss_of_both_disk_and_clock(tmp_path):
     assert lose_disk_and_clock(tmp_path, 16)["budget"].holds

@@ -99,7 +99,10 @@ def test_a_real_stake_pays_for_its_answers_unless_it_is_told_otherwise(path, tmp
     "name",
     [
         'survey = "east"\n',
-        pytest.param("", marks=pytest.mark.xfail(strict=True, reason="only a name masks the ranging address")),
+        pytest.param(
+            "",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a name masks the ranging address"),
+        ),
     ],
     ids=["named", "unnamed"],
 )

@@ -24,7 +24,7 @@ def test_a_sparse_plan_names_a_design_that_does_better(outline, tmp_path):
     assert usable(icestake.plan(outline, **design._asdict()), tmp_path) >= 0.9 > sparse.usable_share
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a small, sparse survey can open far less than foreseen")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a small, sparse survey can open far less than foreseen")
 def test_a_small_plan_foresees_its_stakes_own_share(outline, tmp_path):
     sparse = icestake.plan(outline, stakes=90, gps=5)
     assert sparse.usable_share == pytest.approx(usable(sparse, tmp_path), abs=0.1)

@@ -68,7 +68,11 @@ def test_without_a_step_only_what_the_ice_may_be_moving_coasts(crowded, settled,
         assert travelled > 8 if goes_on else travelled < 3
 
 
-@pytest.mark.xfail(reason="the drag that keeps a young mesh from ringing also slows a stake that coasts", strict=True)
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the drag that keeps a young mesh from ringing also slows a stake that coasts",
+)
 def test_a_young_stake_short_of_bytes_keeps_nine_tenths_of_its_pace():
     mode, momentum = Mode(new_clouds()), momentum_of(8, 1, LONG_SPAN, False, False)
     mode.rows[MOMENTUM][0] = SPEED

@@ -11,6 +11,7 @@ from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
 from icestake.world.builtin import Layout, Survey, survey
 from icestake.world.scenario import load_scenario
+from tests.open_bugs.marks import expect_failure
 from tests.stake.plots import Plot
 
 CASES = Path(__file__).parents[2] / "cases"
@@ -59,7 +60,7 @@ def test_a_frozen_receiver_is_named_and_its_stake_goes_on_with_the_ice(tmp_path,
     assert alarms == [("G5", True)] and not report.scores.misleading.any()
     usable = report.scores.usable[10:].mean(axis=1)
     assert usable.mean() > 0.9 and report.scores.error_m[-1].max() < 5.0
-    request.applymarker(pytest.mark.xfail(strict=False, reason="the allowance for shear closes ground for some rounds"))
+    expect_failure(request, "the allowance for shear closes ground for some rounds")
     assert usable.min() > 0.9
 
 
@@ -150,8 +151,7 @@ def test_a_receiver_that_dies_before_a_surge_is_named_and_its_last_fix_misleads_
     assert alarms == [("G1", True)] and not report.scores.misleading.any()
     least = report.series["open_share"][15:].min()
     assert least > 0.8  # 0.9 is the limit; this guards the known miss
-    reason = "the allowance for a mesh that trails the surge closes up to a fifth of the survey"
-    request.applymarker(pytest.mark.xfail(strict=False, reason=reason))
+    expect_failure(request, "the allowance for a mesh that trails the surge closes up to a fifth of the survey")
     assert least > 0.9
 
 

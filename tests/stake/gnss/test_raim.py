@@ -29,7 +29,11 @@ def test_sound_receivers_are_not_blamed_in_either_hand(count):
     assert np.mean([each.error_m2 for each in findings]) < {3: 1.5, 4: 0.5}.get(count, 0.1)
 
 
-@pytest.mark.xfail(reason="among few, sound receivers get doubt too, since a subtle error looks the same", strict=True)
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="among few, sound receivers get doubt too, since a subtle error looks the same",
+)
 @pytest.mark.parametrize("count", [3, 4])
 def test_few_sound_receivers_get_no_more_doubt_than_many(count):
     assert np.mean([examined(SIX[:count], seed=seed, left=seed % 2).error_m2 for seed in range(200)]) < 0.1

@@ -165,7 +165,7 @@ RESTARTS = {
     "with their disks": [crash(72, "keep", {"all": True})],
     "each side in turn without": [crash(60, "empty", EAST), crash(72, "empty", WEST)],
 }
-SLOW_TO_RETURN = pytest.mark.xfail(raises=AssertionError, strict=False, reason="only 0.7 ha is back a day later")
+SLOW_TO_RETURN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only 0.7 ha is back a day later")
 
 
 @pytest.fixture(scope="module")
@@ -211,7 +211,9 @@ def test_two_stakes_that_are_replanted_at_once_take_back_the_gap_that_their_neig
     assert glacier.raised and not glacier.standing
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a stake at the edge cannot tell its replanting from a gap")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a stake at the edge cannot tell its replanting from a gap"
+)
 def test_two_stakes_that_are_replanted_at_the_edge_leave_no_gap(tmp_path):
     assert not Glacier(tmp_path, 4, [move([0, -8], hour=1, select={"ids": ["s3", "s4"]})]).standing
 

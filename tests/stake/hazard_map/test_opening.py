@@ -68,7 +68,9 @@ def agreed(flow, seed):
     return len(raised(flow, seed)) > 0 or any(changed >= FEWEST_CHANGED for changed in both)
 
 
-SLIP = pytest.mark.xfail(strict=True, reason="a sharp slip with no opening passes for a crack that mostly slips")
+SLIP = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a sharp slip with no opening passes for a crack that mostly slips"
+)
 
 
 @pytest.mark.parametrize("name", [pytest.param(name, marks=[SLIP] * ("slip" in name)) for name in FLOWS])

@@ -10,6 +10,7 @@ from icestake.field.survey import Survey
 from icestake.record.alarms import standing_alarms
 from icestake.record.reader import Record
 from icestake.stake.hazard_map.unranged import UnrangedLinks
+from tests.open_bugs.marks import expect_failure
 from tests.stake.hazard_map.test_cracks import EAST, HOUR_S, LINE, Glacier, move
 from tests.stake.net import MODEL
 
@@ -21,7 +22,7 @@ def test_a_gap_that_ends_all_ranging_is_barred_though_frames_still_cross_it(tmp_
     assert not any(clear.intersection(LINE).length for clear in glacier.clear(3.1))
     before, after = (each.ground().clear for each in Survey([glacier.run]).moments([2.6 * HOUR_S, 3.1 * HOUR_S]))
     assert before.intersection(LINE).length > 200 and not after.intersects(shapely.box(189, 0, 200, 220))
-    request.applymarker(pytest.mark.xfail(strict=False, reason="a stake that loses its place there blanks a handheld"))
+    expect_failure(request, "a stake that loses its place there blanks a handheld")
     glacier.assert_barred_from(3.1)
 
 

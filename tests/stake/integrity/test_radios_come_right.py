@@ -5,7 +5,7 @@ import pytest
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
 from icestake.world.scenario import load_scenario
-from tests.open_bugs.marks import broken, may_miss_recovery
+from tests.open_bugs.marks import broken
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_awkward_ground import CASES
 
@@ -28,11 +28,11 @@ def test_the_ground_opens_again(tmp_path, first, rounds, restart):
     assert "moved" not in report.run.record.table("alarms")["kind"].to_pylist()
 
 
-def test_the_survey_recovers_in_time(tmp_path, request):
+def test_the_survey_recovers_in_time(tmp_path):
     plot = Plot(6, 5, lambda z: 0.5 + 0 * z, receivers=6, seed=72)
     fault = plot.fault("range_error", 40, 30, EVERYONE, extra_m=-2)
     run_sim(plot.scenario(tmp_path, 135, fault=[fault]), tmp_path / "run", 1)
-    may_miss_recovery(request, broken(check_runs(tmp_path / "run", central=False)))
+    assert not broken(check_runs(tmp_path / "run", central=False))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the end of an unseen fault is stored as a fault")

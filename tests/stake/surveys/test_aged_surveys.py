@@ -2,13 +2,12 @@
 
 from pathlib import Path
 
-import pytest
-
 from benchmarks.piles import pile
 from benchmarks.refills import run_wipes
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
 from icestake.world.scenario import load_scenario
+from tests.open_bugs.marks import expect_failure
 
 CASES = Path(__file__).parents[2] / "cases"
 
@@ -18,8 +17,7 @@ def test_a_pile_on_fast_ice_outlives_two_wipes_and_the_map_reopens(request):
     assert not trial.broken, trial.breaches()
     assert trial.figures["readings"] > 300 and trial.figures["fullest %"] < 40
     assert trial.figures["all"] < 35
-    reason = "beside two blocked links, rival accounts close half of the stakes again for ten rounds"
-    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=False, reason=reason))
+    expect_failure(request, "beside two blocked links, rival accounts close half of the stakes again for ten rounds")
     assert trial.figures["rounds to reopen"] <= 20
 
 

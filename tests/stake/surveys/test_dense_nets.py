@@ -37,10 +37,8 @@ def open_by(net) -> dict[int, bool]:
     return {0: before, 25: all(map(net.run(25).is_open, net.places)), 30: all(map(net.run(5).is_open, net.places))}
 
 
-def test_a_survey_with_a_tight_net_maps_and_comes_back_after_a_restart(open_by, request):
+def test_a_survey_with_a_tight_net_maps_and_comes_back_after_a_restart(open_by):
     assert open_by[0]
-    reason = "after about one restart of all in four, the first tie point gets out only in round 31"
-    request.applymarker(pytest.mark.xfail(reason=reason, strict=False))
     assert open_by[30]
 
 
@@ -56,7 +54,9 @@ def test_both_ends_of_a_link_keep_its_readings_while_a_restarted_crowd_chooses_i
     assert len(ends) > 100 and all(one.readings[:1] == other.readings[:1] for one, other in ends)
 
 
-@pytest.mark.xfail(reason="beside a tight net, the last stake can need over 25 rounds to reopen", strict=False)
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="beside a tight net, the last stake can need over 25 rounds to reopen"
+)
 def test_a_survey_with_a_tight_net_is_back_within_25_rounds(open_by):
     assert open_by[25]
 

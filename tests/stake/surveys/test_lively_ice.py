@@ -6,6 +6,7 @@ import pytest
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
 from icestake.world.scenario import load_scenario
+from tests.open_bugs.marks import expect_failure
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_known_misses import CASES
 
@@ -78,7 +79,7 @@ def test_stakes_that_restart_after_their_ice_slipped_do_not_claim_their_old_plac
     faults = [plot.fault("crash", 30, 46, east, disk="keep"), plot.fault("surge", 30, 46, east, factor=10)]
     usable = judged(tmp_path, plot, rounds=130, fault=faults).usable.mean(axis=1)
     assert usable[-1] > 0.9 * usable[20:30].mean() > 0.5
-    request.applymarker(pytest.mark.xfail(strict=False, reason="with long rounds, ground beyond the receivers closes"))
+    expect_failure(request, "with long rounds, ground beyond the receivers closes")
     assert usable[-1] > 0.9
 
 
@@ -120,5 +121,5 @@ def test_a_valley_with_receivers_on_its_ice_stays_open_with_hourly_rounds(tmp_pa
     plot = Plot(8, 7, lambda z: 2.5 * np.maximum(1 - (z.imag / 150) ** 2, 0), round_s=3600, receivers=6)
     usable = judged(tmp_path, plot, rounds=60).usable[-1].mean()
     assert usable > 0.8
-    request.applymarker(pytest.mark.xfail(reason="the allowance for shear closes 3 to 8 of 56", raises=AssertionError))
+    expect_failure(request, "the allowance for shear closes 3 to 8 of 56")
     assert usable > 0.9

@@ -10,6 +10,7 @@ from icestake.stake.ports import address
 from icestake.stake.radio.neighbours import tag_of
 from icestake.world.builtin import Layout, survey
 from icestake.world.scenario import load_scenario
+from tests.open_bugs.marks import expect_failure
 from tests.stake.net import CORNERS, grid
 from tests.world.support import DEFAULTS, PERFECT, fault, make
 
@@ -58,9 +59,7 @@ def estimates(folder):
 def test_an_unusual_data_sheet_still_maps_the_survey(tmp_path, request, rounds, keys):
     report = run(tmp_path, SQUARE, rounds, **keys)
     if keys.get("radio") == SMALL_FRAMES | SMALL_BUDGET:
-        request.applymarker(
-            pytest.mark.xfail(strict=False, reason="on so scarce a radio, mapping can take over ten hours")
-        )
+        expect_failure(request, "on so scarce a radio, mapping can take over ten hours")
     assert report.series["open_share"][-1] >= 0.85
 
 
@@ -79,7 +78,7 @@ def test_stakes_planted_while_the_first_hours_budget_is_lean_map_the_survey_with
     report = run(tmp_path, stakes, planted_s // 60 + 25)
     assert not report.scores.misleading.any()
     if planted_s == 2000:
-        request.applymarker(pytest.mark.xfail(strict=False, reason="about one such start in eight takes longer"))
+        expect_failure(request, "about one such start in eight takes longer")
     assert np.nanmax(report.series["open_share"]) >= 0.85
 
 

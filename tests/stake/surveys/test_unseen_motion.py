@@ -17,6 +17,7 @@ from icestake.world.builtin import Layout, Survey, survey
 from icestake.world.builtin.scenarios import FAST_BOUND
 from icestake.world.scenario import load_scenario
 from icestake.world.tables import read_stakes
+from tests.open_bugs.marks import expect_failure
 from tests.stake.plots import Plot
 
 CASES = Path(__file__).parents[2] / "cases"
@@ -159,11 +160,11 @@ def test_ground_that_only_stakes_without_ranges_join_to_the_receivers_widens_too
     assert usable > 0.5
 
 
-def test_with_live_altimeters_such_ground_reopens(tmp_path):
+def test_with_live_altimeters_such_ground_reopens(tmp_path, request):
     report, usable = slipped_without_ranges(tmp_path, altimeter="live")
     assert usable > 0.5
-    if not report.promises["recovery"].holds:
-        pytest.xfail("a block that slipped 10 m unseen takes over 50 rounds to regain its accuracy")
+    expect_failure(request, "a block that slipped 10 m unseen takes over 50 rounds to regain its accuracy")
+    assert report.promises["recovery"].holds, report.text()
 
 
 def test_radios_whose_ranges_turn_short_stop_pulling_their_peers(tmp_path):

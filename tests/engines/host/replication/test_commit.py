@@ -203,7 +203,11 @@ def test_a_replacement_and_the_folder_that_it_replaced_are_read_with_each_row_on
     assert [len(Record(runs).table("acks")) for runs in (*old_and_new, old_and_new)] == [5] * 3
 
 
-@pytest.mark.xfail(strict=True, reason="a replacement cannot know which rows the lost folder has, and records them all")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a replacement cannot know which rows the lost folder has, and records them all",
+)
 def test_a_replacement_repeats_no_row_of_the_folder_that_it_replaced(old_and_new):
     assert sum(map(len, Record(old_and_new).batches("acks"))) == 5
 
