@@ -12,7 +12,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 
 | row | bug | test | not shown |
 | --- | --- | --- | --- |
-| K104 | one copy after a death | `lost_two_hours_later` | |
+| K104 | one copy after a death | `a_measured_reading_outlasts_the_death` | |
 | K105 | a wipe of 25 hops | `wipe_that_leaves_some_disks` | |
 | K101 | a late refill | `though_its_link_has_got_worse` | |
 | K108 | refills' margins | `giver_restarts_where_frames_collide` | 1 in 8,000 |
@@ -31,6 +31,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K12 | a slipping crack | none | |
 | K13 | restarts behind an outage | none | |
 | K14 | a running move on a handheld | `off_the_map_within_three_rounds` | |
+| ice-6 | a new stake on clear ground | `as_soon_as_check_asks` | |
 | K15 | a stake that was never heard | `in_an_uneven_layout` | |
 | K16 | a shared offset on thin ground | `mislead_nobody_on_thin_ground` | |
 | K17 | a small shared offset | `an_offset_of_a_few_metres` | |
@@ -40,9 +41,10 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K21 | a traverse bends | none | |
 | K22 | a group that is carried off | `with_most_of_its_receivers_closes` | |
 | K23 | late `moved` | `on_few_links_is_named` | |
-| K25, K118 | misdated readings | `all_stakes_restart_with_one_wrong_clock` | whole turns behind |
+| K25, K118 | misdated readings | `all_stakes_restart_with_one_wrong_clock`, `test_clock_poll` | whole turns behind |
 | K26, K119 | a clock that is set back | `two_rounds_longer_than_the_downtime` | |
 | K113 | one key, two readings | `all_who_recorded_it_lost_their_disks` | |
+| K117 | a restored fleet's folder | `gets_two_numbers_ahead` | |
 | K36, K121 | unnamed surveys | `another_ranging_address` | |
 | K27 | false crevasses | `1_m_from_the_old` | |
 | K24 | no `lost` | `vanishes_from_a_crowd` | five together |
@@ -61,8 +63,9 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K131 | `check`'s memory | none | |
 | outside-24 | `kept/` hides damage | `with_kept_as_without` | |
 | K43, K137 | a second head start | `budget_outlasts_the_loss_of_both` | |
+| ice-8 | a lost notice | `keeps_the_settings_in_force` | |
 | K44, K138 | a radio without `ANSWERED` | none | |
-| K37, K39, K40, K41 | `recovery` | `test_recovery_misses`, `of_instruments_too`, `regain_their_accuracy`, `with_live_altimeters_such_ground`, `a_day_off_come_to_agree` | |
+| K37, K39, K40, K41 | `recovery` | `test_recovery_misses`, `of_instruments_too`, `regain_their_accuracy`, `with_live_altimeters_such_ground`, `weathered_only_by_widening` | |
 | K38, K141 | `recovery` at full size | none | |
 | K45 | short rounds in a partition | `partition_with_short_rounds` | |
 | known-203 | hourly rounds | `hourly_rounds_with_collisions` | |
@@ -97,10 +100,19 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | row | tried | result |
 | --- | --- | --- |
 | K12 | a crack that slips six times as fast as it opens, among 48 stakes 58 m apart | all of it was barred within an hour of the first alarm |
+| K12 | fifteen times as fast, 60 m apart | all of it was barred at once, half an hour after the first alarm |
+| K13 | one stake wiped and silenced in a colliding crowd of 81 | safe, since the handheld showed under 2% of the crowd |
 | K13 | a third of a strip wiped and silenced behind 85% loss | safe on 4 seeds |
 | K19 | one of four receivers 5 m off, along a turn of the survey | coverage of 100% on 8 seeds |
+| K19 | one of three or four, 4 or 7 m off, among 12 stakes | coverage of 100% in 12 runs; with three, nearly all stay closed |
 | K20 | an outlying receiver whose radio reads 5 m long | coverage of 100% on 4 seeds |
 | K112 | a crevasse of 10 cm a day among 24 stakes | the office listed it no later than the full record |
+
+## Strict marks
+
+An independent tester (a model) found that 29 of 64 marks were lenient and 21 excused any exception, and that seven marked cases passed. All are now strict, and excuse only a failed assertion.
+Five cases that passed lost their marks, though no fix was aimed at them. Many rest on one draw: `a_day_off_come_to_agree` and `weathered_only_by_widening[silence]` each flipped between two builds.
+So after a redraw, a case that passes loses its mark, and one that fails is traced. The marks of the two long tests and of the real mesh were made strict without a run.
 
 ## In 0.9.0
 

@@ -11,6 +11,7 @@ from icestake.world.builtin import Layout, Survey, survey
 from icestake.world.builtin.layout import fastest, with_group
 from icestake.world.builtin.scenarios import FAST_BOUND, FAST_ICE_M_PER_DAY, SURGE_FACTOR, storm_fault
 from icestake.world.scenario import load_scenario
+from tests.open_bugs.marks import expect_failure
 
 # A repair cannot sleep, so its bytes are held to what calm fast ice costs without sleep and with a quick heartbeat.
 # Release 0.6.0 sent 6,900 to 7,030 an hour in these storms' twins, and never under 6,230 in any ten rounds.
@@ -65,7 +66,7 @@ def six_hour_storm(kind: str) -> Survey:
 
 
 @pytest.mark.parametrize("kind", ["silence", "partition"])
-def test_a_six_hour_storm_is_weathered_only_by_widening(tmp_path, kind):
+def test_a_six_hour_storm_is_weathered_only_by_widening(tmp_path, kind, request):
     """The small built-in storms end before the ice has left even a region that never grew."""
     scenario = load_scenario(six_hour_storm(kind).write(tmp_path))
     calm = run(storm.without_faults(scenario, tmp_path), tmp_path / "calm", 1)
@@ -75,6 +76,10 @@ def test_a_six_hour_storm_is_weathered_only_by_widening(tmp_path, kind):
     if kind == "silence":
         off = storm.judge(run(scenario, tmp_path / "off", 1, ["widening"]))
         assert any("coverage" in line for line in missed(list(off)))
+        assert all(line.startswith("promises broken: 1 (recovery)") for line in missed(on)), text
+        breaches = outcome.report.to_json()["promises"]["recovery"]["breaches"]
+        assert not any(word in each["message"] for each in breaches for word in ("coverage", "median error")), text
+        expect_failure(request, "reach can stay wide after a surge in a storm")
     assert not missed(on), text
 
 

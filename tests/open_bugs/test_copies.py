@@ -17,18 +17,6 @@ from tests.storage.test_power_cuts import BLOCK_BYTES, copy_of, log_end, spoil_b
 from tests.storage.test_sqlite import some
 
 
-def test_a_dead_stakes_readings_outlive_a_disk_that_is_lost_two_hours_later(request):
-    net = with_history(TRIANGLE, 10)
-    dead, *others = net.nodes
-    dead.silent = True
-    net.run(120)
-    readings = set(dead.held()) & {reading for _, _, reading in net.acks}
-    assert readings and readings <= {reading for node in others for reading in node.disk}
-    net.wipe(others[0])
-    expect_failure(request, "a third stake gets a copy only after 22 hours")
-    assert readings <= {reading for node in others for reading in node.disk}
-
-
 def test_a_lost_stakes_readings_outlive_a_wipe_that_leaves_some_disks(request):
     chain = [(index, index + 1) for index in range(RELAYS + 5)]
     assert outlives_one_wipe(chain, RELAYS)

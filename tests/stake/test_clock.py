@@ -72,13 +72,11 @@ def test_a_stake_whose_clock_restarts_at_zero_rejoins_and_says_so(tmp_path):
     assert report.measures["alarms"]["clock"] == {"named": 1, "standing": 1}
 
 
-def test_clocks_that_are_a_day_off_come_to_agree(tmp_path, request):
+def test_clocks_that_are_a_day_off_come_to_agree(tmp_path):
     run_sim(load_scenario(CASES / "clock-day" / "scenario.toml"), tmp_path / "run", 1)
     report = check_runs(tmp_path / "run", central=False)
     broken = {name: each.breaches for name, each in report.promises.items() if not each.holds}
-    assert set(broken) <= {"recovery"} and report.series["usable_share"][-1] >= 0.9
-    assert all("median error" in each.message for each in broken.get("recovery", ()))
-    expect_failure(request, "median error can stay high after half the disks are wiped")
+    assert report.series["usable_share"][-1] >= 0.9
     assert not broken
 
 
@@ -93,12 +91,10 @@ def test_a_step_while_running_changes_nothing_but_the_alarm(tmp_path, error):
 
 @pytest.mark.parametrize("wrong", [1, 30])
 @pytest.mark.parametrize("error", [{"step_s": 20 * 365 * DAY_S}, {"step_s": -DAY_S}, {"reset": True}])
-def test_stakes_that_restart_with_one_wrong_time_take_that_of_those_that_kept_running(tmp_path, request, wrong, error):
+def test_stakes_that_restart_with_one_wrong_time_take_that_of_those_that_kept_running(tmp_path, wrong, error):
     report, ids = run(tmp_path, lambda ids: [clock(1900, s := {"ids": ids[:wrong]}, **error), crash(1830, s)])
     assert alarmed(report) == set(ids[:wrong])
     assert all(abs(ahead_s) < 120 for stake, ahead_s in epochs_ahead_s(report).items() if stake not in ids[:wrong])
-    if wrong == 30 and error.get("step_s", 0) > 0:
-        expect_failure(request, "a sixth of the stakes are still wide 36 rounds after most of them restarted")
     assert report.series["usable_share"][-1] >= 0.9
 
 
