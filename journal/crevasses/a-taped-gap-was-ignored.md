@@ -10,3 +10,6 @@ Entry: new
 Others are still dropped: they could hide a gap within the bias, and pass for a fresh reading of sound ice. So a single visit shows only gaps of over 1.5 m.
 
 **Test.** `test_a_few_taped_ranges_show_a_gap_that_opened_after_the_radios_last`.
+
+**The same cause, once more.** The bias came from the taped range nearest to the radio's last, so a gap that opened between the two passed for bias, even on a link that had been taped before.
+It now comes from tapes that lie between two agreeing readings of the radio, where there are any (`test_a_link_that_was_taped_while_its_radio_ran_shows_a_gap_that_a_bias_could_hide`).

@@ -100,3 +100,10 @@ def test_a_few_taped_ranges_show_a_gap_that_opened_after_the_radios_last():
     ranges_m = [53.0] * 6 + [56.0] * 2
     links = gather(np.zeros(8, int), np.ones(8, int), 3600.0 * np.arange(8), np.array(ranges_m), np.arange(8) < 6)
     assert links.range_m.tolist() == ranges_m
+
+
+def test_a_link_that_was_taped_while_its_radio_ran_shows_a_gap_that_a_bias_could_hide():
+    hours, by_radio = np.array([0, 0.5, 1, 2, 3, 3.2, 3.4]), np.array([1, 0, 1, 1, 1, 0, 0], bool)
+    ranges_m = 50 + 3 * by_radio + 1.25 * (hours > 3)
+    links = gather(np.zeros(7, int), np.ones(7, int), 3600 * hours, ranges_m, by_radio)
+    assert links.range_m.tolist() == [53] * 4 + [54.25] * 2

@@ -175,9 +175,19 @@ def _splice(t_s: np.ndarray, range_m: np.ndarray, by_radio: np.ndarray) -> np.nd
     """Gives one link's taped ranges the radio's bias, in place. Returns those that are not to be used."""
     taped, (first, last) = np.flatnonzero(~by_radio), np.flatnonzero(by_radio)[[0, -1]]
     before_m, after_m = (range_m[end] - range_m[taped[np.abs(t_s[taped] - t_s[end]).argmin()]] for end in (first, last))
+    if len(biases_m := _biases_m(t_s, range_m, by_radio)):
+        before_m = after_m = np.median(biases_m)
     range_m[:first] += np.clip(before_m, *_BIASES_M)
     range_m[last + 1 :] += min(after_m, _BIASES_M[1]) if after_m >= _BIASES_M[0] else 0.0  # most links have none
     rows = np.arange(len(t_s))
     if 2 * len(taped) > len(t_s):
         return ~by_radio & (first < rows) & (rows < last)
     return ~by_radio & ((rows < last) | (range_m[last:].max() - range_m[last] < _GROWN_M))
+
+
+def _biases_m(t_s: np.ndarray, range_m: np.ndarray, by_radio: np.ndarray) -> np.ndarray:
+    """By each taped range between two of the radio's that agree. No gap that opened meanwhile can be in those."""
+    radioed, taped = np.flatnonzero(by_radio), np.flatnonzero(~by_radio)
+    is_steady = np.concatenate([[False], np.abs(np.diff(range_m[radioed])) < _GROWN_M, [False]])
+    taped = taped[is_steady[np.searchsorted(radioed, taped)]]
+    return np.interp(t_s[taped], t_s[radioed], range_m[radioed]) - range_m[taped]
