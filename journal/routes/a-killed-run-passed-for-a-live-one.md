@@ -8,7 +8,7 @@ Entry: new
 
 **Fix.** Every field command says `STOPPED`, and a watched page is dated by the record.
 
-**Tried, and undone.** Reading a killed sim only as far as all its workers had written. One list that was left open then set the present back to the first minute, which would hide any newer bar.
-Three tests showed that. The false `vanished` closes ground, so it is the lesser fault, and is still open.
+**First try.** Reading a killed sim only as far as all its workers had written. One list that was left open then set the present back to the first minute, which would hide any newer bar.
+Three tests showed that. So the limit holds unless a stopped worker has written no estimate at all: its stakes are then unpublished, and cannot vanish.
 
 **Test.** `test_the_stakes_of_a_worker_that_has_written_less_have_not_vanished`.

@@ -10,6 +10,7 @@ import shapely
 
 from benchmarks import staged
 from icestake import NoRouteError, UserError, open_run
+from icestake.record.writer import RecordWriter
 from icestake.times import survey_s
 from tests.field.conftest import stage
 from tests.field.support import HOUR_S, write
@@ -149,3 +150,19 @@ def test_a_watched_map_is_rewritten_and_outlasts_a_record_that_cannot_be_read(tm
 
     monkeypatch.setattr("icestake.cli.map.time.sleep", sleep)
     assert icestake("map", run, "--out", page, "--watch").count("Wrote") == 2 and page.exists()
+
+
+def test_a_briefing_names_a_gap_that_alarms_show_before_readings_do(tmp_path):
+    xy = staged.grid(8, 6, np.random.default_rng(1))
+    run = write(tmp_path, lambda hour: xy, 3, 0.5)
+    said = icestake("status", run, "--since", "1h")
+    assert "crevasses   too few readings to tell" in said and "to visit    none" in said
+    with RecordWriter(run, "alarmed") as writer:
+        for row in range(18, 24):
+            writer.alarm(2.9 * HOUR_S, f"S{row}", f"S{row + 6}", "opening", True)
+    assert "crevasses   a possible gap (new)" in icestake("status", run, "--since", "1h")
+    found = open_run(run).at().changes("1h")
+    [gap], [visit] = found["possible_gaps"], found["visits"]
+    assert abs(gap["at"]["x"] - xy[18:30, 0].mean()) < 30 and found["ground_lost"][0]["causes"] == ["gap"]
+    assert visit["cause"] == "gap" and {"S20", "S26"} <= set(visit["stakes"])
+    assert [each["new"] for each in open_run(run).at("+1h").changes("1h")["possible_gaps"]] == [False]

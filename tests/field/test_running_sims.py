@@ -14,11 +14,10 @@ from icestake.world.builtin.scenarios import survey
 from icestake.world.run_lock import sole_use
 from icestake.world.scenario import load_scenario
 from tests.field.test_commands import icestake
-from tests.open_bugs.marks import expect_failure
 
 
 @pytest.mark.parametrize("is_killed", [False, True])
-def test_the_stakes_of_a_worker_that_has_written_less_have_not_vanished(tmp_path, request, is_killed):
+def test_the_stakes_of_a_worker_that_has_written_less_have_not_vanished(tmp_path, is_killed):
     run_sim(load_scenario(survey(Layout(30, 4, 5), 50).write(tmp_path)), run := tmp_path / "run", 2)
     (part,), (listed,) = (run / "estimates").glob("sim-001*"), (run / "parts").glob("sim-001*")
     write_part(part, rows := pq.read_table(part).filter(pc.field("t_s") < 1800))
@@ -26,7 +25,5 @@ def test_the_stakes_of_a_worker_that_has_written_less_have_not_vanished(tmp_path
     with nullcontext() if is_killed else sole_use(run):
         moment = Survey([run]).at()
         assert ("STOPPED" in icestake("crevasses", run)) == is_killed
-    if is_killed:
-        expect_failure(request, "a killed sim is read past the end of its slowest worker's rows")
     assert not moment.vanished.any()
     assert moment.t_s == 1800

@@ -21,6 +21,7 @@ from icestake.record.alarms import standing_alarms
 # Most urgent first: what may be a hazard, what loses readings, and then what only closes ground.
 CAUSES = {
     "vanished": "vanished, and may have fallen in",
+    "gap": "beside a possible gap; probe before you go near",
     "overdue": "overdue at the office; check the gateway too",
     "full": "log full, and taking no readings",
     "moved": "moved",
@@ -31,7 +32,9 @@ CAUSES = {
     "lost": "without a place",
     "clock": "clock is wrong",
 }
+_LOSSES = KINDS | {"gap": "a possible gap", "uncertain": "uncertain ground"}
 _SLIVER_M = 5.0  # half the width of what the drift of the ice and the wander of estimates add to every border
+_BESIDE_M = 20.0  # by which the bars of a listed crevasse's own links may overlap its strip
 _SAME_LINKS = 1 / 3  # of those across a crevasse, for one of another id to be the same
 _VISIT_RANGES = 2.0  # stakes within so many radio ranges of each other are one visit
 _SHOWN, _NAMED = 8, 3
@@ -42,13 +45,16 @@ Data = dict[str, Any]
 def changes(then: Moment, now: Moment) -> Data:
     """As `icestake status --since --json` prints them. Each list is ranked."""
     before, after = then.ground(), now.ground()
+    gaps = _unlisted(after)
     return {
         "from_s": then.t_s,
         "t_s": now.t_s,
         "crevasses": _crevasses(then, now),
+        "enough_readings": now.slowest_shown is not None,
+        "possible_gaps": _possible_gaps(then, now, before, gaps),
         "clear_km2": {"then": before.clear_km2, "now": after.clear_km2},
-        "ground_lost": _ground_lost(then, now, before, after),
-        "visits": _visits(then, now, after),
+        "ground_lost": _ground_lost(then, now, before, after, gaps),
+        "visits": _visits(then, now, before, after),
     }
 
 
@@ -78,33 +84,59 @@ def _earlier(crevasse: Crevasse, known: list[Crevasse]) -> Crevasse | None:
     return same[0] if same else None
 
 
-def _ground_lost(then: Moment, now: Moment, before: Ground, after: Ground) -> list[Data]:
-    """Ice that was clear and is not. It has moved meanwhile, each corner of it as the nearest stake did."""
-    survey, clear = now.survey, before.clear
+def _carried(ice: shapely.Geometry, then: Moment, now: Moment) -> shapely.Geometry:
+    """Each corner of it moves as the nearest stake did."""
     shift = now.places - then.places
-    if (is_placed := np.isfinite(shift[:, 0])).any() and not clear.is_empty:
-        tree, dense = cKDTree(then.places[is_placed]), clear.segmentize(survey.range_m)
-        moved = shapely.transform(dense, lambda xy: xy + shift[is_placed][tree.query(xy)[1]])
-        clear = shapely.make_valid(moved, method="structure")
-    fixed = shapely.union_all([hazard.area for hazard in survey.fixed_hazards])
-    lost = clear.difference(after.clear).difference(fixed).buffer(-_SLIVER_M).buffer(_SLIVER_M)
+    if not (is_placed := np.isfinite(shift[:, 0])).any() or ice.is_empty:
+        return ice
+    tree, dense = cKDTree(then.places[is_placed]), ice.segmentize(now.survey.range_m)
+    moved = shapely.transform(dense, lambda xy: xy + shift[is_placed][tree.query(xy)[1]])
+    return shapely.make_valid(moved, method="structure")
+
+
+def _pieces(area: shapely.Geometry) -> list[shapely.Polygon]:
+    """The largest first, and no slivers."""
+    return sorted(polygons_of(area.buffer(-_SLIVER_M).buffer(_SLIVER_M)), key=lambda piece: -piece.area)
+
+
+def _extent(piece: shapely.Polygon, survey: Survey) -> Data:
+    hectares = round(piece.area / survey.map_scale**2 / 1e4, 2)
+    return {"hectares": hectares, "at": _place(piece.representative_point(), survey)}
+
+
+def _unlisted(ground: Ground) -> list[shapely.Polygon]:
+    """The pieces of ground in which links show a gap that may be there, away from every listed crevasse."""
+    listed = shapely.union_all([hazard.area for hazard in ground.of_kind("crevasse")])
+    return _pieces(ground.broken.difference(listed.buffer(_BESIDE_M)))
+
+
+def _possible_gaps(then: Moment, now: Moment, before: Ground, gaps: list[shapely.Polygon]) -> list[Data]:
+    """One is new if any of its ground is."""
+    known = _carried(before.broken, then, now)
+    rows = [_extent(piece, now.survey) | {"new": bool(_pieces(piece.difference(known)))} for piece in gaps]
+    return sorted(rows, key=lambda row: not row["new"])
+
+
+def _ground_lost(then: Moment, now: Moment, before: Ground, after: Ground, gaps: list[shapely.Polygon]) -> list[Data]:
+    """Ice that was clear and is not."""
+    fixed = shapely.union_all([hazard.area for hazard in now.survey.fixed_hazards])
+    lost = _carried(before.clear, then, now).difference(after.clear).difference(fixed)
     named = [hazard for hazard in after.hazards if hazard.kind in ("crevasse", "vanished")]
-    areas = shapely.STRtree([hazard.area for hazard in named])
+    areas = shapely.STRtree([hazard.area for hazard in named] + gaps)
+    kinds = [hazard.kind for hazard in named] + ["gap"] * len(gaps)
     return [
-        {
-            "hectares": round(piece.area / survey.map_scale**2 / 1e4, 2),
-            "causes": sorted({named[row].kind for row in areas.query(piece, "intersects")}) or ["uncertain"],
-            "at": _place(piece.representative_point(), survey),
-        }
-        for piece in sorted(polygons_of(lost), key=lambda piece: -piece.area)
+        _extent(piece, now.survey)
+        | {"causes": sorted({kinds[row] for row in areas.query(piece, "intersects")}) or ["uncertain"]}
+        for piece in _pieces(lost)
     ]
 
 
-def _causes(moment: Moment) -> dict[str, np.ndarray]:
+def _causes(moment: Moment, ground: Ground) -> dict[str, np.ndarray]:
     """The rows of the stakes that have each cause."""
     stakes, survey = moment.stakes, moment.survey
     rows = {state: stakes.stake[moment.states == STATES.index(state)] for state in ("silent", "lost")}
     rows["lost"] = np.union1d(rows["lost"], moment.unpublished)
+    rows["gap"] = np.flatnonzero(shapely.intersects_xy(shapely.MultiPolygon(_unlisted(ground)), *moment.last_places.T))
     fill = survey.log_fills.at(moment.t_s)
     rows["full"] = np.flatnonzero(np.isfinite(fill) & (fill >= 1))
     rows["nearly_full"] = np.flatnonzero((fill >= NEARLY_FULL) & (fill < 1))
@@ -117,9 +149,9 @@ def _causes(moment: Moment) -> dict[str, np.ndarray]:
     return rows
 
 
-def _visits(then: Moment, now: Moment, ground: Ground) -> list[Data]:
+def _visits(then: Moment, now: Moment, earlier: Ground, ground: Ground) -> list[Data]:
     """By cause; then those with more new stakes first, and then the larger."""
-    survey, before, after, xy = now.survey, _causes(then), _causes(now), now.last_places
+    survey, before, after, xy = now.survey, _causes(then, earlier), _causes(now, ground), now.last_places
     walkable = shapely.MultiPolygon(walkable_ground(ground).tolist())
     visits = []
     for cause in CAUSES:
@@ -153,8 +185,11 @@ def _groups(rows: np.ndarray, xy: np.ndarray, within_m: float) -> list[np.ndarra
 def describe_changes(found: Data) -> str:
     """Worded for a terminal."""
     clear = f"{found['clear_km2']['now']:,.2f} km² clear, from {found['clear_km2']['then']:,.2f}"
+    crevasses = [*_first(list(map(_crevasse_text, found["crevasses"])))]
+    crevasses += _first(list(map(_gap_text, found["possible_gaps"])))
     sections = {
-        "crevasses": list(_first(list(map(_crevasse_text, found["crevasses"])))) or ["none is new or growing"],
+        "crevasses": crevasses
+        or ["none is new or growing" if found["enough_readings"] else "too few readings to tell"],
         "ground": [clear, *_first(list(map(_loss_text, found["ground_lost"])))],
         "to visit": list(_visit_lines(found["visits"])) or ["none"],
     }
@@ -187,8 +222,13 @@ def _crevasse_text(row: Data) -> str:
     )
 
 
+def _gap_text(row: Data) -> str:
+    where = f"{' (new)' * row['new']} at {_place_text(row['at'])}"
+    return f"a possible gap{where}: links have grown or torn over {row['hectares']:,.2f} ha; no width is measured"
+
+
 def _loss_text(row: Data) -> str:
-    causes = " and ".join(KINDS.get(cause, "uncertain ground") for cause in row["causes"])
+    causes = " and ".join(_LOSSES[cause] for cause in row["causes"])
     return f"{row['hectares']:,.2f} ha lost at {_place_text(row['at'])}, to {causes}"
 
 

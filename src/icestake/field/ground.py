@@ -1,7 +1,7 @@
 """What a team may know of the ground at one time. Routes, maps and exports start here, whatever it was made from."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import NamedTuple
 
@@ -49,6 +49,7 @@ class Ground:
     unplaced: int = 0  # stakes that may be anywhere
     map_scale: float = 1.0  # metres of x and y for a metre on the ground
     inspected: Sequence[Inspection] = ()  # those in force, each where its ice is now
+    broken: shapely.Geometry = field(default_factory=shapely.Polygon)  # barred for links that have grown or torn
 
     @cached_property
     def clear(self) -> shapely.MultiPolygon:

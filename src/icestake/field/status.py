@@ -211,6 +211,8 @@ def _rows(status: Data) -> Iterator[tuple[str, str]]:
     yield from _some([f"{each['id']!r}: {_silence(each, status)}" for each in silent])
     kinds = Counter(kind for kind, _ in {(each["kind"], each["about"]) for each in status["alarms"]})
     yield "alarms", ", ".join(f"{kind}: {count:,}" for kind, count in sorted(kinds.items())) or "none"
+    if len(status["alarms"]) > kinds.total():
+        yield "", f"that counts the stakes named, in {len(status['alarms']):,} alarms"
     yield from _some(
         [
             f"{each['kind']} about {each['about']!r}, raised by {each['stake']!r} at {each['t_s']:,.0f} s"

@@ -100,7 +100,8 @@ class Survey:
         self.past = Past(self.record, self.kept)
         if self.record.last_t_s is None:
             raise UserError(f"{runs[0]} holds no estimates yet; try again after its first round")
-        written_s = math.inf if is_idle else run.written_s  # a running sim's
+        # A sim's workers write at different times. One that stopped before it wrote has no stakes that could vanish.
+        written_s = math.inf if is_idle and not run.written_s else run.written_s
         self.has_stopped = is_idle and not run.complete
         self.latest_s = max(math.ceil(min(self.record.last_t_s, written_s) / self.round_s), 1) * self.round_s
         self.news = News(runs, run) if is_office(runs[0]) else None
@@ -389,14 +390,15 @@ class Moment:
         zones = find_zones(stakes, survey.links, t_s, survey.beat_s, survey.sheet, unpublished, self.vanished, barred)
         listed = shapely.union_all([each.hazard for each in crevasses])
         torn = shapely.union_all(list(map(lifts.left_of, self._torn)))
-        doubted = shapely.union_all([torn, *map(lifts.left_of, self._doubts(listed, inspected))])
+        broken = shapely.union_all([torn, *map(lifts.left_of, self._doubts(listed, inspected))])
+        doubted = shapely.union_all([broken, *map(lifts.left_of, self._unheard_bars)])
         vouched = zones.clear if doubted.is_empty else zones.clear.difference(doubted)
         if not torn.is_empty:
             vouched = less_carried_off(vouched, torn, *self._receivers, survey.range_m)
             vouched = less_necks(vouched, torn, survey.range_m)
         hazards += survey.fixed_hazards
         ice, unplaced = survey.terrain.ice, zones.unplaced
-        return Ground(t_s, survey.crs, survey.box, vouched, hazards, ice, unplaced, survey.map_scale, inspected)
+        return Ground(t_s, survey.crs, survey.box, vouched, hazards, ice, unplaced, survey.map_scale, inspected, broken)
 
     def _named_bars(self, crevasses: Sequence[Crevasse]) -> list[tuple[str, str, Bar]]:
         named = [("crevasse", each.id, Bar(each.hazard, each.first_seen_s, each.links)) for each in crevasses]
@@ -406,7 +408,7 @@ class Moment:
         """The kind, name and bar of each hazard that it lifts some of. Give it as it is in the ground's `inspected`."""
         crevasses = [each for each in self.listed if each.state != "closed"]
         others = [*self._torn, *self._doubts(shapely.union_all([each.hazard for each in crevasses]), [inspection])]
-        named = self._named_bars(crevasses) + [("uncertain", "", bar) for bar in others]
+        named = self._named_bars(crevasses) + [("uncertain", "", bar) for bar in others + self._unheard_bars]
         lifts = Lifts([inspection], self.survey.ranging, self.t_s)
         return [(kind, name, bar) for kind, name, bar in named if lifts.of(bar)]
 
@@ -474,7 +476,7 @@ class Moment:
         return silenced_bars(heard_s, survey.ranging.links, cut_s, self.places, survey.range_m)
 
     def _doubts(self, listed: shapely.Geometry, inspected: Sequence[Inspection]) -> list[Bar]:
-        """The other bars that name no hazard. `listed` is the ground of the crevasses.
+        """The bars of links that have grown. `listed` is the ground of the crevasses.
 
         An inspection may have lifted that, so evidence from after one is not left to a crevasse within its area.
         """
@@ -493,10 +495,14 @@ class Moment:
             bars += link_bars(
                 *unread_links(self._unanswered, links, self.stakes.names, t_s), self._trail, shapely.Polygon()
             )
-        if len(self._unheard):
-            places = unheard_places(self._unheard, survey.waypoints, survey.planted_s, self._trail)
-            bars += [Bar(area, survey.planted_s[stake]) for stake, area in places.items()]
         return bars
+
+    @property
+    def _unheard_bars(self) -> list[Bar]:
+        if not len(self._unheard):
+            return []
+        places = unheard_places(self._unheard, self.survey.waypoints, self.survey.planted_s, self._trail)
+        return [Bar(area, self.survey.planted_s[stake]) for stake, area in places.items()]
 
     def _places_of_banks(self, cut_s: np.ndarray) -> np.ndarray:
         """The end of a cut link may have given up its place since. It is then put where it last stood."""
