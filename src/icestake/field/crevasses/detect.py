@@ -25,6 +25,7 @@ from icestake.field.crevasses.opening_rate import (
     measure,
     relocate,
     settle,
+    without_a_sliding_edge,
     without_one_stake,
 )
 from icestake.field.crevasses.parts import Stands
@@ -230,6 +231,8 @@ def _sighted(
     if days < SUDDEN_DAYS and width_m < _SUDDEN_M:
         return None
     if best.line.length <= _LONE * scale_m and without_one_stake(best.banks, flow) < _LEFT_SHARE * rate.value:
+        return None
+    if best.line.length <= _SHORT * scale_m and without_a_sliding_edge(best.banks, flow) < _LEFT_SHARE * rate.value:
         return None
     if slopes.whole and measure(best.banks, on(best.banks, slopes.whole), []).opening < _LEFT_SHARE * rate.value:
         return None  # it has only stopped closing

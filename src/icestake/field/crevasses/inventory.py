@@ -34,6 +34,7 @@ from icestake.stake.ports import DAY_S, DataSheet
 SHUT_M = 0.5  # a closed crevasse is surely narrower than this, and may have no width at all
 _DATING_STEPS = 10  # between two searches, in which a new crevasse's first day is sought
 _DRIFT_STEPS = 10  # likewise, to tell a replanting from a surge
+_MANY_LOST = 0.25  # of a crevasse's stakes. If more have lost their places, the day on which they did is sought
 _HISTORY_POINTS = 12
 _FEWEST_NEW_LINKS = 3  # between other stakes, for a repeated search to have shown more than is known
 _LINK_S, _DATING_S, _MEASURE_S = 1 / 8000, 1.0, 0.1  # rough times: of a search for each link, and for one crevasse
@@ -263,6 +264,7 @@ class Inventory:
                 return self._published(at_s).xy[banks.stakes] - banks.xy
 
             is_due = is_whole and not drift.was_watched  # moves that are alike in every span pass for its flow
+            is_due |= (np.isfinite(earlier[last_s][banks.stakes, 0]) & np.isnan(shift_m(t_s)[:, 0])).mean() > _MANY_LOST
             steps = _DRIFT_STEPS if is_due or drift.strays((t_s - last_s) / DAY_S, shift_m(t_s), flow) else 1
             between_s = np.linspace(last_s, t_s, steps + 1)[1:-1].round().tolist()
             stands, seen_s = sighting.stands or Stands.of(banks), last_seen_s.copy()

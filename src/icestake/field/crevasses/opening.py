@@ -28,6 +28,7 @@ _LEAST_LINKS = 2
 _OFF_SIGMAS = 3.0  # by which the readings nearest to a time may together lie off the lines through that time
 # The error of its pace while stakes change holes. See journal/crevasses/a-new-hole-was-taken-for-ice.md.
 _UNREAD_M_PER_DAY = 0.1
+_VAGUE_M = _UNREAD_M_PER_DAY * _LEVEL_S / DAY_S  # a leg with a larger error tells less than the pace does
 _NARROWED = 0.75
 _BACK_M = 1.0  # a jump is undone once its links are this near their old lengths
 
@@ -94,6 +95,11 @@ class _Lines(NamedTuple):
     m_per_day: np.ndarray
     rate_variance: np.ndarray
     misfit: np.ndarray  # in noise variances
+
+
+def _says_nothing(gape: Gape, any_sigma: float) -> bool:
+    """Too few links leave a fit free to take any value. It is then less sure than the speed bound alone."""
+    return gape.sigma > max(any_sigma, abs(gape.opening) / 1.96)
 
 
 def _baseline_s(first_s: np.ndarray, gap_s: float) -> float:
@@ -199,11 +205,19 @@ class Gauge:
         return Interval(value, low + self._hidden * min(value, 0), high + self._hidden * max(value, 0))
 
     def _rate(self, span_s: float) -> Gape | None:
-        lines = self._lines(self.last_s, span_s)
+        """Holes that were left days ago say nothing of now, though their longer lines would outweigh the new."""
+        lines, links = self._lines(self.last_s, span_s), self._links
+        is_replaced = np.diff(self._parts.link, append=-1) == 0
+        since_s = self.last_s - np.where(is_replaced, self._near_s / 2, self._near_s)
+        is_left = links.last_by(np.arange(len(links)), since_s) == links.offsets[1:] - 1
+        return self._rate_of(_Lines(*(np.where(is_left, np.nan, column) for column in lines)))
+
+    def _rate_of(self, lines: _Lines) -> Gape | None:
         if self._crossing(lines).sum() < _LEAST_LINKS:
             return None
         rate = self._measured(self._where(self.last_s), lines.m_per_day, lines.rate_variance)
-        return None if self._jump and rate.sigma > self._fastest_m_per_day / 2 else rate
+        any_sigma = self._fastest_m_per_day / 2
+        return None if (self._jump and rate.sigma > any_sigma) or _says_nothing(rate, any_sigma) else rate
 
     def _measured(self, xy: np.ndarray, change: np.ndarray, variance: np.ndarray) -> Gape:
         sigma = np.sqrt(variance + _DIRECTION_ERROR**2 * np.nanmean(change**2))
@@ -212,22 +226,39 @@ class Gauge:
         )
 
     def _change(self, from_s: float, to_s: float) -> Gape:
-        """In two legs, if shear or new holes have meanwhile replaced the links across it."""
+        """In two legs, if shear or new holes have meanwhile replaced the links across it.
+
+        Through a leg that its links do not measure, it is taken to keep its pace.
+        """
         first, last = self._levels(from_s), self._levels(to_s)
         at_first, at_last = self._crossing(first), self._crossing(last)
         both = (at_first & at_last).sum()
         if both < max(_LEAST_LINKS, max(at_first.sum(), at_last.sum()) / 2) and to_s - from_s > self._near_s:
-            early, late = self._change(from_s, (from_s + to_s) / 2), self._change((from_s + to_s) / 2, to_s)
-            return Gape(early.opening + late.opening, *np.hypot(early[1:], late[1:]).tolist())
+            return self._in_two_legs(from_s, to_s)
         unknown = Gape(0.0, self._fastest_m_per_day * max(to_s - from_s, 0) / DAY_S / 2, 0.0)
         if both < _LEAST_LINKS:
-            return unknown
+            return unknown._replace(opening=self._at_its_pace_m(from_s, to_s))
         xy = (self._where(from_s) + self._where(to_s)) / 2  # exact: a length changes along its mean direction
         change = self._measured(xy, last.length_m - first.length_m, first.length_variance + last.length_variance)
         if self._jump and change.sigma > max(unknown.sigma, abs(change.opening) / 4):
             return unknown
+        if change.sigma > _VAGUE_M and not self._jump:
+            off_m = change.opening - (paced_m := self._at_its_pace_m(from_s, to_s))
+            if abs(off_m) < _CHANGE_SIGMAS * change.sigma and to_s - from_s <= self._near_s:
+                return Gape(paced_m, min(float(np.hypot(change.sigma, off_m / 2)), max(unknown.sigma, _VAGUE_M)), 0.0)
+            if _says_nothing(change, unknown.sigma):
+                return self._in_two_legs(from_s, to_s) if to_s - from_s > self._near_s else unknown
         unread_m = _UNREAD_M_PER_DAY * self._unread_s(np.flatnonzero(at_first & at_last), from_s, to_s) / DAY_S
         return change._replace(sigma=float(np.hypot(change.sigma, unread_m)))
+
+    def _in_two_legs(self, from_s: float, to_s: float) -> Gape:
+        early, late = self._change(from_s, (from_s + to_s) / 2), self._change((from_s + to_s) / 2, to_s)
+        return Gape(early.opening + late.opening, *np.hypot(early[1:], late[1:]).tolist())
+
+    def _at_its_pace_m(self, from_s: float, to_s: float) -> float:
+        """What a short leg adds at the rate that the readings round it show, if they show one."""
+        rate = self._rate_of(self._lines((from_s + to_s) / 2, 2 * self._near_s))
+        return rate.opening * max(to_s - from_s, 0) / DAY_S if rate and not _says_nothing(rate, 0.0) else 0.0
 
     def _unread_s(self, parts: np.ndarray, from_s: float, to_s: float) -> float:
         """How far the lines of these parts reach beyond their readings, into the time of another hole."""

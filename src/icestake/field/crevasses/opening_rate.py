@@ -267,7 +267,31 @@ def without_one_stake(banks: Banks, flow: Flow) -> float:
     blocks = precision[own[:, :, None], own[:, None]] + 1e-6 * precision.diagonal().max() * np.eye(2)
     gains = (np.linalg.solve(blocks, pull[own, None])[..., 0] * pull[own]).sum(axis=1)
     motions = np.column_stack([_motions(banks.opening), np.eye(len(pull))[:, own[gains.argmax()]]])
-    return float(np.linalg.lstsq(motions.T @ precision @ motions, motions.T @ pull)[0][0])
+    return float(_fitted(motions, precision, pull)[0])
+
+
+def without_a_sliding_edge(banks: Banks, flow: Flow) -> float:
+    """The opening beside the straight edge, along which the ice only slides, that explains most.
+
+    It is infinite if no edge explains more than the crack does.
+    """
+    precision, pull = flow.precision(flow.fit(banks.opening)[2])
+    crack, best, gain = _motions(banks.opening), None, 0.0
+    for turn in np.exp(1j * np.arange(0, np.pi, _TURN / 2)):
+        off_m = (banks.xy @ (1, 1j) / turn).imag
+        order, along = np.argsort(off_m), np.array([turn.real, turn.imag])
+        among = np.einsum("i,iajb,j->ab", along, precision.reshape(2, len(order), 2, -1), along)[order][:, order]
+        own = among.cumsum(axis=0).cumsum(axis=1).diagonal()  # of the stakes up to each, sliding as one
+        gains = (along @ pull.reshape(2, -1))[order].cumsum() ** 2 / (np.abs(own) + 1e-4 * own.max() + 1e-12)
+        if gains.max() > gain:
+            best, gain = np.outer(along, off_m <= off_m[order[gains.argmax()]]).ravel(), gains.max()
+    if best is None or gain <= crack.T @ pull @ _fitted(crack, precision, pull):
+        return np.inf
+    return float(_fitted(np.column_stack([crack, best]), precision, pull)[0])
+
+
+def _fitted(motions: np.ndarray, precision: np.ndarray, pull: np.ndarray) -> np.ndarray:
+    return np.linalg.lstsq(motions.T @ precision @ motions, motions.T @ pull)[0]
 
 
 def relocate(banks: Banks, flow: Flow) -> shapely.LineString:

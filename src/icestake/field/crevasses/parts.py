@@ -21,10 +21,11 @@ class Stands(NamedTuple):
     xy: np.ndarray
     from_s: np.ndarray
     until_s: np.ndarray
+    seen_s: np.ndarray  # when its stake last had a place
 
     @staticmethod
     def of(banks: Banks) -> "Stands":
-        return Stands(banks.stakes, banks.xy, *np.outer((-np.inf, np.inf), np.ones(len(banks.stakes))))
+        return Stands(banks.stakes, banks.xy, *np.outer((-np.inf, np.inf, -np.inf), np.ones(len(banks.stakes))))
 
     def after(self, banks: Banks, drift: Drift, xy: np.ndarray, seen_s: np.ndarray, t_s: float) -> "Stands":
         """Every stake stands at `xy` at `t_s`, and last had a place at `seen_s`. In between it was in either hole."""
@@ -40,11 +41,18 @@ class Stands(NamedTuple):
         has_moved = np.isin(self.stake, banks.stakes) & (moved_m > _MOVED_M)
         sides = banks.sides[np.searchsorted(banks.stakes, self.stake[has_moved])]
         has_left = (moved_m > _FAR_M) | (has_moved & (np.bincount(sides, minlength=2).min() > 1))
-        until_s = np.where(has_left, seen_s[self.stake], self.until_s)
+        last_s = np.maximum(seen_s[self.stake], self.seen_s)
+        until_s = np.where(has_left, last_s, self.until_s)
+        old = self._replace(until_s=until_s, seen_s=np.where(np.isfinite(xy[self.stake, 0]), t_s, last_s))
         new = np.setdiff1d(placed, self.stake[np.isinf(until_s)])
         new = new[is_beside(banks, here[new], len(self.stake))]
-        more = new, here[new], np.where(np.isfinite(seen_s[new]), t_s, -np.inf), np.full(len(new), np.inf)
-        return Stands(*map(np.concatenate, zip(self._replace(until_s=until_s), more, strict=True)))
+        more = (
+            new,
+            here[new],
+            np.where(np.isfinite(seen_s[new]), t_s, -np.inf),
+            *np.outer((np.inf, t_s), np.ones(len(new))),
+        )
+        return Stands(*map(np.concatenate, zip(old, more, strict=True)))
 
     def at(self, stake: np.ndarray, t_s: np.ndarray) -> np.ndarray:
         """The row of each stake's hole at each time, or -1."""

@@ -1,6 +1,7 @@
 """Gaps that opened wide at once. They tear most links across them, so the few that are left must show them."""
 
 from collections.abc import Iterator, Sequence
+from itertools import compress
 
 import numpy as np
 import shapely
@@ -45,8 +46,35 @@ def breaks(ranging: Ranging, t_s: float, xy: np.ndarray, range_m: float) -> Iter
 def blocks(ranging: Ranging, t_s: float, xy: np.ndarray, range_m: float) -> list[Steps]:
     """The steps round each group of stakes that moved as one among the others. A slab slid, or a crew replanted it."""
     # A mean of several results may lie partway through the move, so steps that follow each other belong together.
-    found = events(ranging, t_s, xy, range_m, slack_s=1.0)
-    return [every for every, own in found if _is_block(own, ranging.links, xy)]
+    links, found, rims = ranging.links, [], []
+    for every, own in events(ranging, t_s, xy, range_m, slack_s=1.0):
+        if _is_block(own, links, xy):
+            found.append(every)
+        elif len(own.link) >= _FEWEST_ASLANT:
+            rims.append((every, own))
+    # Links along a block's sides hardly change, so a large one's front and back are separate events.
+    fronts = [row for row, (_, own) in enumerate(rims) if (own.after_m < own.before_m).mean() >= _MOSTLY]
+    faces = np.zeros((len(rims),) * 2, bool)
+    for front in fronts:
+        faces[front] = [_are_one_move(rims[front][1], own, links, xy) for _, own in rims]
+    group = connected_components(faces, directed=False)[1]
+    for label in np.unique(group[fronts]):
+        every, own = (Steps.joined(*steps) for steps in zip(*compress(rims, group == label), strict=True))
+        found += [every] * _is_block(own, links, xy)
+    return found
+
+
+def _are_one_move(one: Steps, other: Steps, links: Histories, xy: np.ndarray) -> bool:
+    """Whether two rims stepped at one time, by as much, and no further apart than the longer is long."""
+    middles = [(xy[links.a[each.link]] + xy[links.b[each.link]]) / 2 for each in (one, other)]
+    less_m, more_m = sorted(
+        np.quantile(np.abs(each.after_m - each.before_m), 0.9) for each in map(Steps.by_link, (one, other))
+    )
+    return bool(
+        max(one.from_s.min(), other.from_s.min()) < min(one.to_s.max(), other.to_s.max())
+        and less_m >= _BEHIND * more_m
+        and cKDTree(middles[0]).query(middles[1])[0].min() <= max(np.hypot(*np.ptp(each, axis=0)) for each in middles)
+    )
 
 
 def events(
