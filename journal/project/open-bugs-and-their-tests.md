@@ -16,6 +16,8 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K105 | a wipe of 25 hops | `wipe_that_leaves_some_disks` | |
 | K101 | a late refill | `though_its_link_has_got_worse` | |
 | K108 | refills' margins | `giver_restarts_where_frames_collide` | 1 in 8,000 |
+| K102's rest | cut-off hosts acknowledge | `nothing_that_they_alone_hold` | a backup that hides the loss |
+| redo-2 | backups of a host and its keepers | `lost_with_both_its_keepers` | |
 | K106 | one folder ends protection | `only_one_folder_has_collected` | |
 | K110 | a card that spoils more | `spoils_32_kib` | |
 | K4 | slow crevasses | `a_short_slow_crevasse_is_found` | |
@@ -43,6 +45,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K23 | late `moved` | `on_few_links_is_named` | |
 | K25, K118 | misdated readings | `all_stakes_restart_with_one_wrong_clock`, `test_clock_poll` | whole turns behind |
 | K26, K119 | a clock that is set back | `two_rounds_longer_than_the_downtime` | |
+| P94 | an age that errs old | `not_much_too_old` | |
 | K113 | one key, two readings | `all_who_recorded_it_lost_their_disks` | |
 | K117 | a restored fleet's folder | `gets_two_numbers_ahead` | |
 | K36, K121 | unnamed surveys | `another_ranging_address` | |
@@ -50,6 +53,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K24 | no `lost` | `vanishes_from_a_crowd` | five together |
 | K28 | the past changes | `readings_that_arrive_late` | |
 | K125 | `check` excuses gaps | `excuse_no_gap_at_another_time` | a crash in a sleep |
+| P297 | `check` passes a part | `lacks_a_machines_folder` | |
 | K124 | a host without its folder | `lost_its_folder_leaves_a_flat_stake`, `a_replacement_repeats_no_row` | |
 | K128 | a log's row under two ids | none | |
 | K122 | `plan` is too hopeful | `foresees_its_stakes_own_share` | |
@@ -112,7 +116,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 
 An independent tester (a model) found that 29 of 64 marks were lenient and 21 excused any exception, and that seven marked cases passed. All are now strict, and excuse only a failed assertion.
 Five cases that passed lost their marks, though no fix was aimed at them. Many rest on one draw: `a_day_off_come_to_agree` and `weathered_only_by_widening[silence]` each flipped between two builds.
-So after a redraw, a case that passes loses its mark, and one that fails is traced. The marks of the two long tests and of the real mesh were made strict without a run.
+So after a redraw, a case that passes loses its mark, and one that fails is traced. The marks of the two long tests were made strict without a run.
 
 ## In 0.9.0
 

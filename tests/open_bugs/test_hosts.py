@@ -55,3 +55,17 @@ def test_a_host_outwaits_a_disk_that_is_full_for_five_minutes(monkeypatch, reque
     assert waits_s
     expect_failure(request, "it gives up after a minute, which ends the host")
     assert written
+
+
+def test_hosts_that_are_cut_off_together_acknowledge_nothing_that_they_alone_hold(request):
+    with simulation(1, 12) as world:
+        world.has_clients, released = False, []
+        for cuts in ([], [Cut({each.address[:2] for each in world.members[:3]}, math.inf)]):
+            world.run(3)
+            world.wire.cuts = cuts
+            world.members[0].running().acknowledge(Reading(0, 0, world.wire.now_s, 1.0))
+            world.run(30)
+            released.append(len(world.checker.released))
+    assert released[0] == 1
+    expect_failure(request, "ranging carries on through a cut, so losing those hosts takes acknowledged readings")
+    assert released[1] == 1

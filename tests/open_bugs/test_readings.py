@@ -73,3 +73,13 @@ def test_no_reading_is_misdated_after_all_stakes_restart_with_one_wrong_clock(tm
     assert len(acks)
     expect_failure(request, "a receiver's time is not used")
     assert max(acks["last_s"].to_pylist()) < 80 * ROUND_S
+
+
+def test_an_age_is_not_much_too_old_after_a_restart_in_a_storm(tmp_path, request):
+    plot = Plot(4, 3, lambda z: 0.5 + 0 * z)
+    faults = [plot.fault("silence", 400, None, {"all": True}), plot.fault("crash", 402, 1, {"all": True})]
+    record = judged(plot.scenario(tmp_path, 410, fault=faults), tmp_path / "run").run.record
+    before_s, after_s = (record.snapshot(number * ROUND_S).age_s for number in (401, 409))
+    assert (after_s > before_s).all()
+    expect_failure(request, "it allows for a clock that was set back")
+    assert (after_s < before_s + 3600).all()

@@ -22,6 +22,7 @@ from tests.office.surveys import icestake
 from tests.open_bugs.marks import expect_failure
 from tests.open_bugs.test_cuts import ON_BATTERIES
 from tests.record.planted import Planted
+from tests.record.test_check import run_check
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
 
@@ -121,3 +122,10 @@ def test_damaged_readings_give_the_same_answer_with_kept_as_without(tmp_path, re
     assert icestake("crevasses", run).exit_code == 2
     expect_failure(request, "a part is known by its name, size, time and footer")
     assert with_kept == 2
+
+
+def test_check_does_not_pass_a_record_that_lacks_a_machines_folder(tmp_path, request):
+    runs = Planted(tmp_path, machines=2).write()
+    assert run_check(*runs).exit_code == 0
+    expect_failure(request, "it says what is unchecked, and exits with 0")
+    assert run_check(runs[0]).exit_code
