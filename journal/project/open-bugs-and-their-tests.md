@@ -18,7 +18,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K108 | refills' margins | `giver_restarts_where_frames_collide` | 1 in 8,000 |
 | K102's rest | cut-off hosts acknowledge | `nothing_that_they_alone_hold` | a backup that hides the loss |
 | redo-2 | backups of a host and its keepers | `lost_with_both_its_keepers` | |
-| K106 | one folder ends protection | `only_one_folder_has_collected` | |
+| K106 | one folder ends protection | `only_one_folder_has_collected`, `gets_its_lost_readings_from_the_stakes` | |
 | K110 | a card that spoils more | `spoils_32_kib` | |
 | K4 | slow crevasses | `a_short_slow_crevasse_is_found` | |
 | K5 | a gap during an outage | `during_a_months_outage` | |
@@ -50,6 +50,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K117 | a restored fleet's folder | `gets_two_numbers_ahead` | |
 | K36, K121 | unnamed surveys | `another_ranging_address` | |
 | K27 | false crevasses | `1_m_from_the_old` | |
+| the rest of page-4, page-5, K123, calls-2 and K135 | rates, false lines, exit codes, a recorded claim | none | |
 | K24 | no `lost` | `vanishes_from_a_crowd` | five together |
 | K28 | the past changes | `readings_that_arrive_late` | |
 | K125 | `check` excuses gaps | `excuse_no_gap_at_another_time` | a crash in a sleep |
@@ -62,6 +63,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K33, K133 | no secret, or a stolen one | `without_a_secret_is_refused`, `though_its_only_beacon_lies`, `is_not_taken_a_day_later` | receipts on air |
 | K35, K136 | unauthenticated ranging | none | |
 | K29 | a season's storm | none | |
+| load-5 | paused clients | `leave_their_replies_unread` | |
 | K129 | copies are never pruned | `stood_in_during_a_partition` | |
 | K130 | a full disk | `full_for_five_minutes` | the temporary folder |
 | K131 | `check`'s memory | none | |
@@ -69,7 +71,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K43, K137 | a second head start | `budget_outlasts_the_loss_of_both` | |
 | ice-8 | a lost notice | `keeps_the_settings_in_force` | |
 | K44, K138 | a radio without `ANSWERED` | none | |
-| K37, K39, K40, K41 | `recovery` | `test_recovery_misses`, `of_instruments_too`, `regain_their_accuracy`, `with_live_altimeters_such_ground`, `weathered_only_by_widening` | |
+| K37, K39, K40, K41 | `recovery` | `test_recovery_misses`, `of_instruments_too`, `regain_their_accuracy`, `with_live_altimeters_such_ground`, `weathered_only_by_widening`, `test_audit` | |
 | K38, K141 | `recovery` at full size | none | |
 | K45 | short rounds in a partition | `partition_with_short_rounds` | |
 | known-203 | hourly rounds | `hourly_rounds_with_collisions` | |
