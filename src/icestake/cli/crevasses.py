@@ -23,9 +23,8 @@ def command(runs: tuple[Path, ...], out: Path | None, as_json: bool, at: str | N
     from icestake.api import open_run
     from icestake.field.crevasses.detect import expected_false
     from icestake.field.export import crevasse_facts, link_table
-    from icestake.field.gis.formats import check_destination
+    from icestake.field.gis.formats import check_destination, write_table
     from icestake.field.survey import sensitivity_text
-    from icestake.storage.csv_file import write_csv
     from icestake.world.run_folder import refuse_own_file
 
     survey = (run := open_run(runs)).survey
@@ -46,7 +45,7 @@ def command(runs: tuple[Path, ...], out: Path | None, as_json: bool, at: str | N
     ]
     false_lines = float(f"{expected_false(moment.places, survey.range_m, min(moment.t_s, survey.latest_s)):.2g}")
     if out:
-        write_csv(links, out)
+        write_table(out, links)
     if as_json:
         slowest = moment.slowest_shown
         found = {"crevasses": lines, "enough_readings": slowest is not None, "slowest_shown_m_per_day": slowest}

@@ -77,11 +77,10 @@ def command(
     from icestake.field.export import corner_table, route_layer
     from icestake.field.gis.avoid import read_avoided
     from icestake.field.gis.coordinates import parse_point, parse_stop
-    from icestake.field.gis.formats import SUFFIXES, check_destination, write_layers
+    from icestake.field.gis.formats import SUFFIXES, check_destination, write_layers, write_table
     from icestake.field.lasting_route import route_over
     from icestake.field.routing.route import NoRouteError, check_margin, route_through
     from icestake.field.survey import time_text
-    from icestake.storage.csv_file import write_csv
     from icestake.world.run_folder import refuse_own_file
 
     check_margin(margin_m, "--margin")
@@ -140,7 +139,7 @@ def command(
             click.echo(" ".join(f"{cell:>14}" for cell in row))
         return
     if suffix == ".csv":
-        write_csv(corners, out)
+        write_table(out, corners)
     else:
         write_layers(out, [route_layer(way, ground, margin_m, **expiry)], survey.crs, survey.box)
     click.echo(f"Wrote {out}.")

@@ -3,8 +3,10 @@ import pyarrow as pa
 import pyogrio
 import pytest
 import shapely
+from click.testing import CliRunner
 
 import icestake
+from icestake.cli import main
 from icestake.errors import UserError
 from icestake.field.gis.formats import SUFFIXES, Layer, write_layers
 
@@ -32,6 +34,8 @@ def test_an_export_replaces_an_earlier_one_through_a_link(tmp_path, suffix):
 def test_an_export_replaces_nobodys_own_work(tmp_path):
     export(tmp_path / "added.gpkg")
     draw(tmp_path / "added.gpkg", "boreholes")
+    export(noted := tmp_path / "noted.geojson")
+    noted.write_text(noted.read_text().replace('"gps":', '"note": "probed", "gps":'))
     draw(tmp_path / "namesake.gpkg", "stakes")
     draw(tmp_path / "glacier.geojson", "glacier")
     (tmp_path / "stakes.csv").write_text("id,x,y,gps,z,gateway\nS1,1,2,1,2500,1\n")
@@ -51,3 +55,14 @@ def test_a_plan_replaces_an_earlier_plan_but_not_its_input(tmp_path):
     assert outline.read_bytes() == before
     assert plan.write(str(tmp_path / "plan")) == plan.write(tmp_path / "plan")
     assert "up to 3 m a day; for faster ice, give --velocity" in plan.summary()
+
+
+def test_no_command_replaces_a_crews_own_table(tmp_path):
+    draw(tmp_path / "ice.gpkg", "glacier")
+    scenario = icestake.plan(tmp_path / "ice.gpkg", stakes=36, gps=6).write(tmp_path / "plan")
+    run, own = str(icestake.simulate(scenario, tmp_path / "run", workers=1)), tmp_path / "own.csv"
+    own.write_text("name,width_m\nthe big one,3\n")
+    for command in (["crevasses"], ["route", "--from", "430130,5150100", "--to", "430170,5150100"]):
+        result = CliRunner().invoke(main, [*command, run, "--out", str(own)])
+        assert result.exit_code == 2 and "another kind of table" in result.output
+    assert "the big one" in own.read_text()

@@ -5,6 +5,8 @@ from collections.abc import Iterable, Mapping, Sequence
 from contextlib import closing
 from pathlib import Path
 
+import pyogrio
+
 from icestake.errors import UserError
 
 GEOJSON_NAME = "icestake"
@@ -34,6 +36,14 @@ def refuse_others_work(path: Path, layers: Mapping[str, Sequence[str]]) -> None:
             raise UserError(f"{path} is another kind of table, and would be lost; remove it, or choose another --out")
     elif _MARKS[suffix] not in head:
         raise UserError(f"{path} was not written by icestake, and would be lost; remove it, or choose another --out")
+    elif suffix == ".geojson" and (added := ", ".join(map(repr, _other_columns(path, head, layers)))):
+        raise UserError(f"{path} has columns that icestake did not write ({added}); choose another --out")
+
+
+def _other_columns(path: Path, head: str, layers: Mapping[str, Sequence[str]]) -> list[str]:
+    described = head.partition(description_of(()))[2].partition('"')[0].split(", ")
+    ours = {"layer", *described}.union(*layers.values())
+    return [name for name in _essential(pyogrio.read_info(path)["fields"]) if name not in ours]
 
 
 def _other_layers(path: Path, layers: Mapping[str, Sequence[str]]) -> list[str]:

@@ -66,18 +66,27 @@ def replacing(path: Path) -> Iterator[Path]:
         raise UserError(f"cannot write {path}: {getattr(error, 'strerror', None) or error}") from error
 
 
+def write_table(path: Path, table: pa.Table) -> None:
+    """As CSV."""
+    with replacing(path) as scratch:
+        refuse_others_work(path, {"": table.column_names})
+        write_csv(table, scratch)
+
+
 def write_layers(path: Path, layers: Sequence[Layer], crs: str | None, box: Box) -> None:
     """A CSV file takes the first layer's table alone."""
     suffix = check_destination(path, SUFFIXES, crs)
+    if suffix == ".csv":
+        return write_table(path, layers[0].table)
     with replacing(path) as scratch:
         refuse_others_work(path, {layer.name: layer.table.column_names for layer in layers})
-        if suffix == ".csv":
-            write_csv(layers[0].table, scratch)
-        elif suffix == ".gpkg":
+        if suffix == ".gpkg":
             for layer in layers:
                 _write_ogr(scratch, layer, "GPKG", crs, {"DESCRIPTION": description_of(layer.table.column_names)})
         elif suffix == ".geojson" and crs is not None:
-            _write_ogr(scratch, _merged(layers, crs, box), "GeoJSON", None, {"COORDINATE_PRECISION": "8"})
+            merged = _merged(layers, crs, box)
+            options = {"COORDINATE_PRECISION": "8", "DESCRIPTION": description_of(merged.table.column_names)}
+            _write_ogr(scratch, merged, "GeoJSON", None, options)
         elif crs is not None:
             _write_gpx(scratch, layers, crs, box)
 
