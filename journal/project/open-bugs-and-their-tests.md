@@ -117,7 +117,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 ## Strict marks
 
 An independent tester (a model) found that 29 of 64 marks were lenient and 21 excused any exception, and that seven marked cases passed. All are now strict, and excuse only a failed assertion.
-Five cases that passed lost their marks, though no fix was aimed at them. Many rest on one draw: `a_day_off_come_to_agree` and `weathered_only_by_widening[silence]` each flipped between two builds.
+Six cases that passed lost their marks, though no fix was aimed at them. Many rest on one draw: `a_day_off_come_to_agree` and `weathered_only_by_widening[silence]` each flipped between two builds.
 So after a redraw, a case that passes loses its mark, and one that fails is traced. The marks of the two long tests were made strict without a run.
 
 ## In 0.9.0
