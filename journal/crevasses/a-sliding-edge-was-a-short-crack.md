@@ -14,3 +14,5 @@ Asking for three links across was not taken: a false line on day 11 had five, an
 Beside that edge, replanted stakes still gave a faint false line in 2 of 12 answers.
 
 **Test.** `test_an_edge_that_only_slides_is_no_crevasse_where_it_meets_a_rock`, of whose eight seeds four failed before.
+
+**Cost.** None showed. `python -m benchmarks.field_seasons score --seed 701 --seeds 4 --stakes 700` prints the same before and after: 7 of 16 in time, all by the end, and 96% of widths inside.
