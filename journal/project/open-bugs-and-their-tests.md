@@ -79,6 +79,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K139 | batteries miss the season | `would_last_a_season` | |
 | K140 | a gateway's capacity | none | |
 | K47, K142 | missed targets | `under_four_mib` | all but memory |
+| new | [bytes after a storm](../faults/bytes-in-the-second-hour-after-a-storm.md) | `censoring_resumes_after_a_storm` | |
 | K30 | fixed altitudes | `an_even_slope_of_3_degrees` | |
 | K42 | a block that slipped | `widens_too_and_reopens` | |
 | K31 | dead stakes' bars | `a_tenth_of_the_stakes_dead` | |
