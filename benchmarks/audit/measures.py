@@ -101,9 +101,10 @@ def check_returns(truth: Truth, scores: Scores, found: Findings) -> None:
 
 
 def episodes(truth: Truth) -> list[tuple[float, float, np.ndarray]]:
-    """Those of faults, and those of nothing but flat batteries."""
+    """Those of faults, and those with flat batteries in them."""
     real = _joined(truth, [fault for fault in truth.faults if "flat" not in fault.table])
-    flat = [each for each in _joined(truth, truth.faults) if not any(each[0] <= other[0] <= each[1] for other in real)]
+    flat_s = [fault.start_s for fault in truth.faults if "flat" in fault.table]
+    flat = [each for each in _joined(truth, truth.faults) if any(each[0] <= t_s <= each[1] for t_s in flat_s)]
     return sorted(real + flat, key=lambda each: each[0])
 
 
@@ -134,11 +135,11 @@ def check_recovery(record: Record, scores: Scores, found: Findings) -> list[str]
     every = episodes(truth)
     flat = [fault for fault in truth.faults if "flat" in fault.table]
     real_starts_s = {fault.start_s for fault in truth.faults if "flat" not in fault.table}
-    for place, (start_s, end_s, own) in enumerate(every):
-        later = every[place + 1 :]
-        shares = np.cumsum([each[2].sum() for each in later]) / len(truth.ids)
-        ending = (each[0] for each, share in zip(later, shares, strict=True) if each[0] in real_starts_s or share > 0.1)
-        next_s = next(ending, np.inf)
+    for start_s, end_s, own in every:
+        later = sorted((each.start_s, each.stakes.sum()) for each in flat if each.start_s > end_s)
+        shares = np.cumsum([count for _, count in later]) / len(truth.ids)
+        ending = [t_s for (t_s, _), share in zip(later, shares, strict=True) if share > 0.1]
+        next_s = min([np.inf, *ending, *(t_s for t_s in real_starts_s if t_s > end_s)])
         before = np.flatnonzero(truth.ends_s <= start_s)[-10:]
         if len(before) < 10 or min(next_s, truth.ends_s[-1]) - end_s < 60 * truth.round_s:
             statuses.append("unchecked")

@@ -6,6 +6,8 @@ An independent tester (a model) planted the breach. A flat battery started an ep
 
 Flat stakes are now left out, and the others are judged. Only the loss of over a tenth of the stakes ends the calm, since the survey is then another one.
 
+A first form dropped the episode that joins a fault and flat batteries, and an independent reader (a model) planted two breaches that it then passed. Both episodes are now judged.
+
 Test: `test_flat_batteries_excuse_only_their_own_stakes`.
 
 The audit under `benchmarks/` follows the same rule. Its run of 13 stakes on batteries now misses `recovery`, by a redraw and not by this rule: the first battery goes flat in round 70, where it was 68.

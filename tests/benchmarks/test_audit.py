@@ -24,6 +24,7 @@ from benchmarks.audit.season import check_collection, check_normal_points
 from benchmarks.audit.survey import TWIN_IDS, write_crowd, write_survey
 from benchmarks.audit.truth import Truth
 from benchmarks.audit.widening import check_widening
+from icestake.record.check import check_runs
 from tests.open_bugs.marks import expect_failure
 from tests.world.support import write
 
@@ -71,6 +72,9 @@ def test_it_agrees_with_the_check_on_flat_batteries_and_ages_that_err_old(tmp_pa
     record.columns["age_s"][0] = record.t_s[0] + 1
     check_form(record, found)
     assert list(found.counts) == ["record.age"]
+    series = check_runs(run, central=False).series
+    assert missed <= 1 and series["coverage"][60:130].min() == 1 and series["median_error_m"][119] < 1
+    assert series["median_reach_m"][119:129].max() <= 1.25 * series["median_reach_m"][60:70].mean()
     expect_failure(request, "the error was at its lowest as the first battery went flat, and does not return to that")
     assert not missed
 

@@ -81,4 +81,4 @@ def test_memory_does_not_grow_with_the_stake_rounds(tmp_path, monkeypatch):
         assert check_runs(run, central=False).holds
         peaks.append(tracemalloc.get_traced_memory()[1])
         tracemalloc.stop()
-    assert peaks[1] - peaks[0] < 2 * 400 * stakes  # bytes
+    assert peaks[1] - peaks[0] < 1.25 * 400 * stakes  # bytes

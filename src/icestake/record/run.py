@@ -52,7 +52,7 @@ class Episode(NamedTuple):
     end_s: float
     names: list[str]
     stakes: np.ndarray
-    is_flat_batteries: bool  # and nothing else
+    has_flat_batteries: bool
 
 
 @dataclass(frozen=True, eq=False)
@@ -122,9 +122,9 @@ class Run:
 
     @cached_property
     def episodes(self) -> list[Episode]:
-        """A flat battery does not prolong the episode of a fault. Those far from any fault make their own."""
+        """Faults are also judged without the flat batteries that prolong their episode, perhaps without end."""
         faults = self._merged([each for each in self.incidents if not isinstance(each, FlatBatteries)])
-        flat = [each for each in self._merged(self.incidents) if each.is_flat_batteries]
+        flat = [each for each in self._merged(self.incidents) if each.has_flat_batteries]
         return sorted(faults + flat, key=lambda episode: episode.start_s)
 
     def _merged(self, incidents: Sequence[Incident]) -> list[Episode]:
@@ -136,7 +136,7 @@ class Run:
             if episodes and fault.start_s - episodes[-1].end_s <= EPISODE_GAP_ROUNDS * self.round_s:
                 start_s, end_s, names, others, were_flat = episodes.pop()
                 both = np.union1d(others, stakes)
-                episode = Episode(start_s, max(end_s, last_s), [*names, name], both, were_flat and is_flat)
+                episode = Episode(start_s, max(end_s, last_s), [*names, name], both, were_flat or is_flat)
             episodes.append(episode)
         return episodes
 

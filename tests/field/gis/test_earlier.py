@@ -54,6 +54,9 @@ def test_a_plan_replaces_an_earlier_plan_but_not_its_input(tmp_path):
         plan.write(tmp_path)
     assert outline.read_bytes() == before
     assert plan.write(str(tmp_path / "plan")) == plan.write(tmp_path / "plan")
+    (tmp_path / "plan" / "scenario.toml").write_text('stakes = "stakes.csv"')
+    with pytest.raises(UserError, match="exists"):
+        plan.write(tmp_path / "plan")
     assert "up to 3 m a day; for faster ice, give --velocity" in plan.summary()
 
 

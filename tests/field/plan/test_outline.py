@@ -215,3 +215,8 @@ def test_two_outlines_of_one_glacier_are_refused(tmp_path):
     with pytest.raises(UserError, match="features 1 and 2 overlap"):
         cover(path, (older, {}), (ICE.envelope, {}))
     assert read_outline(path, "EPSG:32632", ["all"]).ice.equals(older | ICE.envelope)
+
+
+def test_a_glaciers_name_does_not_show_what_its_neighbour_is(tmp_path):
+    with pytest.raises(UserError, match="--ice all"):
+        cover(tmp_path / "a.geojson", (ICE, {"name": "Fee Glacier"}), (BESIDE, {"name": ""}))

@@ -91,13 +91,21 @@ def test_the_last_line_owns_to_an_unchecked_episode_beside_a_checked_one(tmp_pat
     assert report.text().endswith("Partly unchecked: recovery.")
 
 
-@pytest.mark.parametrize("flat_rounds", [[75], [25, 33, 41]])
-def test_flat_batteries_excuse_only_their_own_stakes(tmp_path, flat_rounds):
+@pytest.mark.parametrize(
+    ("outage", "flat_rounds", "wide_from"),
+    [
+        (OUTAGE, [75], 15),
+        (OUTAGE, [25, 33, 41, 49], 15),
+        (OUTAGE, [29, 37], 37),
+        (fault("gps_outage", 35, 5, range(30)), [12, 21, 30], 13),
+    ],
+)
+def test_flat_batteries_excuse_only_their_own_stakes(tmp_path, outage, flat_rounds, wide_from):
     settings = {"radio": {"outage_share": 0.0}, "power": {"battery_wh": 1.0}}
-    planted = Planted(tmp_path, rounds=80, faults=[OUTAGE], settings=settings)
-    (run,) = planted.write(only(LATER, range(40), lambda i, _: disc(i, radius_m=6.0)))
+    planted = Planted(tmp_path, rounds=100, faults=[outage], settings=settings)
+    (run,) = planted.write(only(range(wide_from, 101), range(40), lambda i, _: disc(i, radius_m=6.0)))
     empty = dict.fromkeys(SCHEMAS["energy"].names, 1.0)
     rows = [empty | {"t_s": 60.0 * number, "stake": f"s{39 - i}"} for i, number in enumerate(flat_rounds)]
     (run / "energy").mkdir(exist_ok=True)
     write_part(run / "energy" / "flat.parquet", pa.Table.from_pylist(rows, SCHEMAS["energy"]))
-    assert episodes(check_runs(run, central=False))[0]["status"] == "broken"
+    assert not check_runs(run, central=False).promises["recovery"].holds

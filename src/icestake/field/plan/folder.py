@@ -1,6 +1,9 @@
 """The files of a plan's folder, and when they may be replaced."""
 
+import re
+import tomllib
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 
 from icestake.errors import UserError
@@ -10,6 +13,15 @@ from icestake.files import identity
 from icestake.world.scenario import SCENARIO_FILE
 
 FILES = (SCENARIO_FILE, "stakes.csv", "plan.png", OUTLINE_FILE, ELEVATION_FILE)
+
+
+def holds_a_plan(folder: Path) -> bool:
+    """Its scenario names the outline that a plan writes, and has a survey's name that a plan drew."""
+    with suppress(OSError, ValueError, KeyError, TypeError):
+        settings = tomllib.loads((folder / SCENARIO_FILE).read_text(encoding="utf-8"))
+        is_drawn = re.fullmatch("survey-[0-9a-f]{12}", settings["survey"])
+        return settings["ground"]["outline"] == OUTLINE_FILE and bool(is_drawn)
+    return False
 
 
 def refuse_to_replace(folder: Path, inputs: Iterable[Path], overwrite: bool) -> None:

@@ -16,7 +16,7 @@ from scipy.spatial import cKDTree
 from icestake.errors import UserError
 from icestake.field.crevasses.detect import MIN_RATE_M_PER_DAY
 from icestake.field.plan import advice, forecast, surface
-from icestake.field.plan.folder import FILES, refuse_to_replace
+from icestake.field.plan.folder import holds_a_plan, refuse_to_replace
 from icestake.field.plan.gateways import gateway_warnings, place_gateways
 from icestake.field.plan.margins import Margins, Outcome, margins
 from icestake.field.plan.outline import Outline
@@ -106,7 +106,7 @@ class Plan:
         It replaces an earlier plan, other files only with `overwrite`, and its own inputs never.
         """
         folder = Path(folder)
-        refuse_to_replace(folder, self.inputs, overwrite or (folder / FILES[0]).exists())
+        refuse_to_replace(folder, self.inputs, overwrite or holds_a_plan(folder))
         folder.mkdir(parents=True, exist_ok=True)
         ground = write_terrain(folder, self.terrain, self.outline.crs) | {"max_slope_deg": self.max_slope_deg}
         return replace(self.survey, settings=self.survey.settings | {"ground": ground}).write(folder)

@@ -1,6 +1,5 @@
 """recovery: after each episode of faults the map returns to what it was."""
 
-from itertools import islice
 from typing import Any
 
 import numpy as np
@@ -24,7 +23,7 @@ class Recovery:
 
     def __init__(self, run: Run) -> None:
         self._run = run
-        self._trials = [_Trial(run, episode, _calm_until_s(run, at)) for at, episode in enumerate(run.episodes)]
+        self._trials = [_Trial(run, episode, _calm_until_s(run, episode)) for episode in run.episodes]
         self._reopenings = [_Reopening(run, episode) for episode in run.episodes]
 
     def see(self, first: int, scores: Scores) -> None:
@@ -117,13 +116,13 @@ class _Reopening:
             self._good = good[-STEADY_ROUNDS:]
 
 
-def _calm_until_s(run: Run, at: int) -> float:
-    """When the next episode starts. Flat batteries end the calm only once they have changed the survey."""
+def _calm_until_s(run: Run, episode: Episode) -> float:
+    """When the next fault starts. Flat batteries end the calm only once they have changed the survey."""
     flat = 0
-    for later in islice(run.episodes, at + 1, None):
+    for later in (each for each in run.incidents if each.fault.start_s > episode.end_s):
         flat += len(later.stakes)
-        if not later.is_flat_batteries or flat > MOST_FLAT_SHARE * len(run.ids):
-            return later.start_s
+        if not isinstance(later, FlatBatteries) or flat > MOST_FLAT_SHARE * len(run.ids):
+            return later.fault.start_s
     return np.inf
 
 
