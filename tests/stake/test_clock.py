@@ -107,9 +107,10 @@ def test_a_clock_that_is_whole_turns_of_the_ticks_ahead_is_found_out(tmp_path, r
     assert alarmed(report) == set(ids[:wrong])
     assert report.scores.usable[-1].mean() >= 0.9
     assert wrong > 1 or max(report.run.record.table("acks")["last_s"].to_pylist()) < DAY_S
-    assert report.scores.reach_m[-1].max() < 90  # every stake is placed to within the radio's range
     if disk == "empty":
-        expect_failure(request, "one draw in four has a stake still wide 24 rounds after a wipe")
+        assert np.delete(report.scores.reach_m[-1], report.run.scenario.stakes.index[ids[0]]).max() < 20
+        expect_failure(request, "a wiped stake with few neighbours can still be wide 24 rounds later")
+    assert report.scores.reach_m[-1].max() < 90  # every stake is placed to within the radio's range
     assert report.scores.reach_m[-1].max() < 20
 
 
