@@ -1,4 +1,6 @@
 import csv
+import os
+from functools import partial
 from xml.etree import ElementTree
 
 import pyproj
@@ -81,6 +83,17 @@ def test_each_fleet_has_a_secret_and_a_name_of_its_own(tmp_path):
         assert secret not in (out / "scenario.toml").read_bytes()
         drawn += [secret, survey]
     assert len(set(drawn)) == 4
+
+
+def test_only_its_owner_can_read_a_file_with_the_secret_or_the_offices_key(tmp_path, request):
+    request.addfinalizer(partial(os.umask, os.umask(0o022)))
+    assert provision(tmp_path, "--start", "2027-07-03").exit_code == 0
+    fleet, spare = tmp_path / "fleet", tmp_path / "spare.toml"
+    CliRunner().invoke(main, ["stake", str(spare), "--write", "S1", "--scenario", str(fleet / "scenario.toml")])
+    keys = load_config(spare).read_secret(), (fleet / "office.key").read_bytes().strip()
+    holders = [path for path in tmp_path.rglob("*") if path.is_file() and any(key in path.read_bytes() for key in keys)]
+    assert len(holders) == len(IDS) + 3
+    assert {path.stat().st_mode & 0o777 for path in holders} == {0o600}
 
 
 def test_frames_go_unsigned_only_if_that_is_asked_for(tmp_path):

@@ -100,6 +100,7 @@ def _load(scenario: str) -> Any:
 def _write(path: Path, stake_id: str, scenario: str | None, devices: dict[str, str]) -> None:
     from icestake.engines.device.config import load_config
     from icestake.files import write_whole
+    from icestake.fleet.provision import mode_of
     from icestake.fleet.replacement import stake_text
 
     if scenario is None:
@@ -107,7 +108,8 @@ def _write(path: Path, stake_id: str, scenario: str | None, devices: dict[str, s
     if path.exists():
         raise UserError(f"{path} exists already; remove it first")
     try:
-        write_whole(path, stake_text(scenario, stake_id, devices).encode())
+        text = stake_text(scenario, stake_id, devices)
+        write_whole(path, text.encode(), mode_of(text))
         ports = (config := load_config(path)).devices
     except OSError as error:
         raise UserError(f"cannot write {path}: {error.strerror}") from error

@@ -88,6 +88,16 @@ def new_fleet(
         raise UserError(f"cannot write {out}: {error.strerror}") from error
 
 
+def mode_of(text: str) -> int:
+    """For a device's file. One that holds the secret is its owner's alone, also when it is copied out of its fleet."""
+    return 0o600 if "secret" in tomllib.loads(text) else 0o666
+
+
+def _write_device(path: Path, text: str) -> None:
+    path.touch(mode_of(text))
+    path.write_text(text, encoding="utf-8")
+
+
 def folder_name(stake_id: str, scenario: Scenario) -> str:
     """The id, unless that cannot name a folder or may name one of the survey's own files."""
     is_plain = stake_id.isprintable() and "/" not in stake_id and len(stake_id.encode()) <= _LONGEST_NAME_BYTES
@@ -119,7 +129,7 @@ class Fleet:
         for row, name in enumerate(tqdm(stakes.ids, "writing stakes' files", delay=2, leave=False)):
             path = self.folder / folder_name(name, self.scenario) / STAKE_FILE
             path.parent.mkdir()
-            path.write_text(config_text(self.scenario, name, devices_of(row), self._shared), encoding="utf-8")
+            _write_device(path, config_text(self.scenario, name, devices_of(row), self._shared))
             if row in checked:
                 try:
                     load_config(path)
@@ -132,7 +142,7 @@ class Fleet:
         (folder := self.folder / subfolder).mkdir(exist_ok=True)
         own: dict[str, Any] = {"id": name, "devices": {**devices, "data": "."}}
         own["map"] = {"ground": os.path.relpath(ground, folder), "file": "map.json", "page": "map.html"}
-        (folder / HANDHELD_FILE).write_text(tomli_w.dumps(own | self._shared), encoding="utf-8")
+        _write_device(folder / HANDHELD_FILE, tomli_w.dumps(own | self._shared))
 
     def write_waypoints(self) -> None:
         scenario, stakes, crs = self.scenario, self.scenario.stakes, self._shared["crs"]
