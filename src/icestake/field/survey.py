@@ -33,6 +33,7 @@ from icestake.field.zones.bars import Bar, Lifts, bars_over, link_bars
 from icestake.field.zones.broken_links import (
     cut_since_s,
     deserted_links,
+    leapt_since_s,
     less_carried_off,
     less_necks,
     parted_links,
@@ -347,7 +348,7 @@ class Moment:
         is_open = still_stretched(survey.ranging.links, self.t_s, len(self.places))
         for then_s in search_times(min(self.t_s, survey.latest_s)) if is_open.any() else ():
             if len(rows := np.flatnonzero(survey.stretched_at(then_s))) and len(rows := rows[is_open[rows]]):
-                trail = self._trail.starting(then_s, *survey.stops.at([then_s]))
+                trail = self._trail_from(then_s)
                 areas += trail.carried(around(survey.places_at(then_s)[rows], survey.range_m), 0 * rows)
         return shapely.union_all(areas)
 
@@ -417,7 +418,10 @@ class Moment:
         return self.survey.stops.until(self.t_s, self.stakes)
 
     def _carried(self, inspection: Inspection) -> Inspection:
-        return ridden_on(inspection, self._trail.starting(inspection.t_s, *self.survey.stops.at([inspection.t_s])))
+        return ridden_on(inspection, self._trail_from(inspection.t_s))
+
+    def _trail_from(self, t_s: float) -> Trail:
+        return self._trail.starting(t_s, *self.survey.stops.at([t_s]))
 
     @cached_property
     def _vanished_bars(self) -> dict[str, Bar]:
@@ -459,8 +463,11 @@ class Moment:
         is_adrift = np.isnan(self.places[:, 0])
         is_adrift[self.stakes.stake[self.vanished]] = False
         found = torn, parted.take(~np.isin(parted.link, torn.link)), deserted_links(links, self.t_s, is_adrift)
+        visits = [self._trail_from(each.t_s) for each in in_force(survey.inspections, self.t_s)]
+        leapt_s = leapt_since_s(links, self.t_s, visits, cut_s, survey.map_scale)
+        dated = [each._replace(since_s=np.maximum(each.since_s, leapt_s[each.link])) for each in found]
         bars = [
-            bar for each in found if len(each.link) for bar in link_bars(each, links, self._trail, shapely.Polygon())
+            bar for each in dated if len(each.link) for bar in link_bars(each, links, self._trail, shapely.Polygon())
         ]
         return bars + self._silenced(cut_s)
 

@@ -13,6 +13,7 @@ from benchmarks import staged
 from icestake.field.crevasses.inventory import Crevasse
 from icestake.field.survey import Survey
 from icestake.field.zones.inspections import record_inspection
+from icestake.record.writer import RecordWriter
 from tests.field.support import HOUR_S, clear_m, write
 from tests.field.test_commands import icestake, read
 
@@ -74,6 +75,24 @@ def test_it_gives_way_to_newer_evidence(tmp_path, more_m):
 def test_it_does_not_lift_the_bar_of_a_gap_that_opens_later(tmp_path):
     inspect(run := gap_run(tmp_path), at=["--at", "4h"])
     assert open_m(run, 6, 24) == [340, 0]
+
+
+@pytest.mark.parametrize(("is_cut", "width_m"), [(True, 20), (False, 30), (True, 0)])
+def test_it_gives_way_to_a_later_leap_of_unread_links_until_a_crew_has_seen_that(tmp_path, is_cut, width_m):
+    """No link is read after hour 6. A crew comes in hour 8, the east bank leaps in hour 9, and they are back in 10."""
+    run, is_east = gap_run(tmp_path, hours=6, duration_s=12 * HOUR_S), XY[:, 0] > 247
+    for hour in np.arange(6.5, 12):
+        xy = ORIGIN + XY + np.outer(is_east * width_m * (hour > 9), (1, 0))
+        staged.write_estimates(run, f"later{int(hour)}", staged.estimates(xy, np.random.default_rng(6), hour * HOUR_S))
+    links = Survey([run]).links
+    with RecordWriter(run, "alarms") as writer:
+        for a, b in zip(links.a, links.b, strict=True):
+            if is_cut and is_east[a] != is_east[b]:
+                writer.alarm(6.5 * HOUR_S, f"S{a}", f"S{b}", "cut", True)
+    inspect(run, at=["--at", "8h"])
+    assert [each > 0 for each in open_m(run, 8.6, 11.6)] == [True, not width_m]
+    inspect(run, at=["--at", "10h"])
+    assert open_m(run, 11.6) == [60]
 
 
 @pytest.mark.parametrize(("dies_h", "is_clear"), [(0, True), (4, True), (20, False)])

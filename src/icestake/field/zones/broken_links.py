@@ -87,6 +87,24 @@ def torn_links(
 
 def parted_links(links: Histories, t_s: float, trail: Trail, cut_s: np.ndarray, map_scale: float) -> Suspects:
     """Those whose ends have leapt apart since they were last read, and are still apart, whatever joins them now."""
+    link, sound_s, seen_s = _leaps(links, t_s, trail, cut_s, map_scale)
+    due_s = np.minimum(sound_s + max(links.last_gap_s(t_s), RANGE_AGAIN_S), seen_s)
+    return Suspects(link, sound_s, np.where((links.newest_s(t_s) < cut_s)[link], cut_s[link], due_s))
+
+
+def leapt_since_s(
+    links: Histories, t_s: float, visits: Sequence[Trail], cut_s: np.ndarray, map_scale: float
+) -> np.ndarray:
+    """For each link, just after the last visit since which its ends have leapt apart. Each trail starts at a visit."""
+    since_s = np.full(len(links), -np.inf)
+    for trail in visits:
+        link, _, seen_s = _leaps(links, t_s, trail, cut_s, map_scale)
+        np.maximum.at(since_s, link[seen_s > trail.times_s[0]], np.nextafter(trail.times_s[0], np.inf))
+    return since_s
+
+
+def _leaps(links: Histories, t_s: float, trail: Trail, cut_s: np.ndarray, map_scale: float) -> Suspects:
+    """Each is dated by the stop that showed its newest leap."""
 
     def length_m(xy: np.ndarray, rows: np.ndarray) -> np.ndarray:
         return np.hypot(*(xy[links.a[rows]] - xy[links.b[rows]]).T)
@@ -106,8 +124,7 @@ def parted_links(links: Histories, t_s: float, trail: Trail, cut_s: np.ndarray, 
         leapt = is_seen & (was_m <= PARTED * trail.range_m) & (now_m - was_m > least_m[link] + flow_m)
         sound_s[leapt], seen_s[leapt] = np.fmin(sound_s, was_s)[leapt], stop_s
         was_m, was_s = np.where(is_seen, now_m, was_m), np.where(is_seen, stop_s, was_s)
-    due_s = np.minimum(sound_s + max(links.last_gap_s(t_s), RANGE_AGAIN_S), seen_s)
-    return Suspects(link, sound_s, np.where(is_cut[link], cut_s[link], due_s)).take(np.isfinite(seen_s))
+    return Suspects(link, sound_s, seen_s).take(np.isfinite(seen_s))
 
 
 def deserted_links(links: Histories, t_s: float, is_adrift: np.ndarray) -> Suspects:
