@@ -27,6 +27,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K112 | the office's readings lag | `would_show_a_steady_crevasse` | a late listing; links left open |
 | K9 | a bar follows short moves | `set_back_by_2_m` | |
 | K10 | a bar is left behind | `where_the_old_speed_would_have_had_them` | |
+| K126's rest | a backup revives an inspection of 0.9.0 | `older_than_the_register` | |
 | K11 | a handheld and a slow crevasse | `30_cm_wide` | |
 | K1 | a new handheld after a wipe | `whose_district_was_wiped` | |
 | K2 | a bar drawn without places | `stakes_without_places_drew` | |

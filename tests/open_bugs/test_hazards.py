@@ -1,5 +1,7 @@
 """Open bugs that leave a hazard clear, or list one that is not there."""
 
+import shutil
+
 import numpy as np
 
 from benchmarks.new_holes import VISITS, listed
@@ -10,6 +12,7 @@ from icestake.world.scenario import load_scenario
 from tests.field.crevasses.test_drift import crevasses, is_barred
 from tests.field.support import HOUR_S, clear_m, write
 from tests.field.zones.test_bars import EAST, GAP, XY
+from tests.field.zones.test_inspections import gap_run, inspect, open_m
 from tests.office.surveys import X, Y, grid, losing, route, rows_of
 from tests.office.test_lease import gapped
 from tests.open_bugs.marks import expect_failure
@@ -35,6 +38,18 @@ def test_a_gap_of_3_m_that_opened_during_a_months_outage_on_shearing_ice_is_barr
     assert not clear_after_an_outage_m(tmp_path_factory.mktemp("wide"), 7)
     expect_failure(request, "a change of a link that is less than the shear's is not taken for a gap")
     assert not clear_after_an_outage_m(tmp_path_factory.mktemp("narrow"), 3)
+
+
+def test_no_backup_revives_a_removed_inspection_that_is_older_than_the_register(tmp_path, request):
+    inspect(run := gap_run(tmp_path))
+    shutil.rmtree(run / "register")  # 0.9.0 wrote the same file, and no register
+    assert open_m(run, 24) == [60]
+    backup, (path,) = shutil.copytree(run, tmp_path / "backup"), (run / "inspections").iterdir()
+    path.unlink()
+    assert open_m(run, 24) == [0]
+    shutil.copytree(backup, run, dirs_exist_ok=True)
+    expect_failure(request, "a removal is seen only if the register has the inspection's entry")
+    assert open_m(run, 24) == [0]
 
 
 def test_a_crevasse_stays_barred_if_all_stakes_are_set_back_by_2_m_every_five_days(request):
