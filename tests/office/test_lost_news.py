@@ -24,9 +24,13 @@ HOUR_S = 3600
 def simulate(folder, monkeypatch, hours, restored_h=None, **keys):
     """The office is backed up just before a gap opens, after six hours, beyond the fourth of six columns."""
     path = grid(folder, 6, 4, (0, 3, 5, 18, 21, 23), [6], duration_s=hours * HOUR_S, fault=[gap(6 * HOUR_S, 3)], **keys)
+    return backed_up(path, folder, monkeypatch, 5.9, restored_h)
+
+
+def backed_up(path, folder, monkeypatch, backup_h, restored_h):
     office, backup, receipts = folder / "run" / "office", folder / "backup", backhaul.Backhaul.receipts
     steps = [
-        (5.9, office, backup),
+        (backup_h, office, backup),
         *([(restored_h, backup, office), (restored_h + 9, office, folder / "then")] if restored_h else []),
     ]
 
@@ -55,6 +59,16 @@ def test_a_restored_office_closes_the_ground_until_the_stakes_have_told_it_again
     assert (route(office, 0.5, 2), route(office, 0.5, 4.5)) == (0, 1)
     full, told = ({each[1:] for each in standing_alarms(Record(each))} for each in (office.parent, office))
     assert told == full and bool(full) == has_alarms
+
+
+def test_a_restored_office_learns_within_a_day_that_an_alarm_was_cleared(tmp_path, monkeypatch, request):
+    off = {"kind": "crash", "start_s": 6 * HOUR_S, "duration_s": 13 * HOUR_S, "disk": "keep", "select": {"ids": ["s4"]}}
+    slow = {"round_s": 600, "terrain": {"max_speed_m_per_day": 0.5}}
+    path = grid(tmp_path, 3, 3, (0, 2, 5, 6, 8), [3], duration_s=54 * HOUR_S, fault=[off], **slow)
+    office = backed_up(path, tmp_path, monkeypatch, 18.9, restored_h=26)
+    assert standing_alarms(Record(tmp_path / "backup")) and not standing_alarms(Record(office.parent))
+    expect_failure(request, "stakes repeat the alarms that stand, but no clear")
+    assert not standing_alarms(Record(office))
 
 
 def test_a_copy_whose_estimates_are_newer_than_its_hazards_is_refused(tmp_path, monkeypatch):

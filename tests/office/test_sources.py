@@ -16,6 +16,7 @@ from icestake.storage.holdings import held_table
 from icestake.storage.lists import as_list
 from tests.office.desk import START, Desk, contents, parcel, some, values
 from tests.office.surveys import icestake, rows_of
+from tests.open_bugs.marks import expect_failure
 
 
 @pytest.fixture
@@ -47,6 +48,49 @@ def test_a_log_whose_end_is_zeros_or_missing_is_named_and_left_as_it_is(desk, sp
     log.write_bytes(spoil(log.read_bytes()))
     before, result = contents(log.parent), desk.take("stick")
     assert result.exit_code == 1 and str(log) in result.output and contents(log.parent) == before
+
+
+def visited_twice(desk, first, restarts):
+    """The second copy to the stick ends after the disk's file. Returns the first one's log. `whole` has it all."""
+    disk = desk.disk("data", is_counted=True)
+    disk.commit(first)
+    stick = shutil.copytree(desk.root / "data", desk.root / "stick")
+    for reading in some(3, 3 + restarts):
+        disk.close()
+        disk = desk.disk("data", is_counted=True)
+        disk.commit(Changes(add=[reading]))
+    with closing(disk):
+        shutil.copytree(desk.root / "data", desk.root / "whole")
+        return f"{shutil.copy(disk.path, stick)}-wal"
+
+
+@pytest.mark.parametrize("restarts", [1, 2])
+@pytest.mark.parametrize("first", [Changes(add=some(0, 3)), Changes(evidence_s=9.0)], ids=["readings", "none"])
+def test_an_earlier_visits_log_does_not_pass_for_the_missing_one(desk, first, restarts):
+    log, result = visited_twice(desk, first, restarts), desk.take("stick")
+    assert result.exit_code == 1 and log in result.output
+    assert desk.held() == values([*first.add, *some(3, 2 + restarts)])
+    assert desk.take("whole").exit_code == 0 and desk.held() == values([*first.add, *some(3, 3 + restarts)])
+
+
+def test_a_log_that_has_dropped_its_files_readings_is_not_taken_for_an_earlier_one(desk):
+    with closing(desk.disk("data", is_counted=True)) as disk:
+        disk.commit(Changes(add=some(0, 3)))
+    with closing(desk.disk("data", is_counted=True)) as disk:
+        entries = disk.log(some(0, 1)[0].b)
+        disk.commit(Changes(collected=entries))
+        disk.commit(Changes(drop=entries))
+        assert entries and desk.take("data").exit_code == 0
+
+
+def test_a_disk_that_an_earlier_release_took_back_and_closed_is_whole(desk, request):
+    for is_counted, readings in (True, some(0, 3)), (False, some(3, 6)):
+        with closing(desk.disk("data", is_counted=is_counted)) as disk:
+            disk.commit(Changes(add=readings))
+    result = desk.take("data")
+    assert desk.held() == values(some(0, 6))
+    expect_failure(request, "release 0.9.0 leaves the mark by which a disk says that it needs its log")
+    assert result.exit_code == 0
 
 
 def test_another_surveys_disk_is_refused_though_it_is_cut_short(desk):

@@ -10,7 +10,7 @@ from icestake.stake.ledger.disk import each_once, reading_id
 from icestake.stake.ports import Reading
 from icestake.storage import wal
 from icestake.storage.salvage import DISK_NAME, log_of, salvage
-from icestake.storage.sqlite import COUNT_SLOT, OPEN, SUFFIX, SURVEY_SLOT, read_slot, sound_entries
+from icestake.storage.sqlite import COMMITS_SLOT, COUNT_SLOT, OPEN, SUFFIX, SURVEY_SLOT, read_slot, sound_entries
 
 _ADDRESS = re.compile(r".*-([0-9a-f]{12})", re.IGNORECASE)
 _TRIES = 5
@@ -38,6 +38,8 @@ def read_fetched(path: Path) -> Fetched:
         count, is_open, _ = read_slot(copy, COUNT_SLOT).partition(OPEN)
         if count.isdigit() and len(sound_entries(copy, owner)) < int(count):
             problem = problem or f"{path} has fewer readings than its stake counted, as when it is older than its log"
+        if OPEN in read_slot(alone, COUNT_SLOT) and read_slot(alone, COMMITS_SLOT) > read_slot(copy, COMMITS_SLOT):
+            problem = problem or f"{log_of(path)} is of an earlier copy, and the disk's own log is missing"
         if not image:  # SQLite deletes the log of an empty file
             readings, problem = each_once(sound_entries(whole, owner), owner), f"{path} is empty"
         readings += _hidden_by_the_log(alone, owner, readings) if log else []

@@ -23,6 +23,7 @@ SUFFIX = ".sqlite"
 DAMAGED, REPLACED = ".damaged", ".replaced"  # end the names of files that were set aside
 SURVEY_SLOT = "survey"  # on a real stake's disk: its start, CRS and any name, as JSON
 COUNT_SLOT, OPEN = "count", b" open"  # likewise: its rows in digits, and that word while newer ones may be in its log
+COMMITS_SLOT = "counted"  # likewise: its commits, big-endian. It sorts next to the count, to share its page
 _SLOT_CRC = "#crc"  # ends the name of the slot that holds another's checksum
 _SALVAGED = ".salvaged"  # the file that is about to replace a damaged one
 _WHOLE = ".whole"  # the file as its damaged log would leave it, while that is read
@@ -86,7 +87,7 @@ class SqliteDisk:
     If it cannot, as on a full disk, the file is opened only to be read, and `is_synced` says so.
     """
 
-    is_counted = False  # whether it keeps `COUNT_SLOT`. A host's disks are held against its record instead
+    is_counted = False  # whether it counts its rows and commits. A host's are held against its record
 
     def __init__(self, path: Path | str) -> None:
         self._says_open = self._is_closing = False
@@ -202,6 +203,9 @@ class SqliteDisk:
         if self.is_counted and (changes.drop or changes.add or changes.enter or not self._says_open):
             count = b"%d" % cursor.execute("SELECT count(*) FROM logs").fetchone() + OPEN * (not self._is_closing)
             cursor.execute("REPLACE INTO slots VALUES (?, ?)", (COUNT_SLOT, count))
+        if self.is_counted:
+            commits = int.from_bytes(_slot(cursor, COMMITS_SLOT)[-7:]) + 1  # no damaged value can overflow
+            cursor.execute("REPLACE INTO slots VALUES (?, ?)", (COMMITS_SLOT, commits.to_bytes(8)))
         cursor.execute("COMMIT")
 
     def _is_overwritten(self, is_thorough: bool = False) -> bool:
