@@ -83,6 +83,8 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | new | [bytes after a storm](../faults/bytes-in-the-second-hour-after-a-storm.md) | `censoring_resumes_after_a_storm` | |
 | K30 | fixed altitudes | `an_even_slope_of_3_degrees` | |
 | K42 | a block that slipped | `widens_too_and_reopens` | |
+| desk-1 | a restored office misses a clear | `that_an_alarm_was_cleared` | `lost`; it shows `cut` |
+| desk-3 | a disk that 0.9.0 took back | `an_earlier_release_took_back` | |
 | K31 | dead stakes' bars | `a_tenth_of_the_stakes_dead` | |
 | K48 | a moving handheld | `on_a_snowmobile` | |
 | K49, K50 | a handheld shows little | `from_sleeping_stakes_within_ten`, `a_hectare_is_clear_beside` | |
