@@ -11,7 +11,7 @@ from icestake.field.links.collation import Columns, add_readings, digest_links, 
 
 _STAKES = 1 << 32  # more than any survey has
 _BIASES_M = (-1.5, 15.0)  # a blocked path reads long. Any other difference from a tape is a change of the link
-_GROWN_M = 1.0  # the least step that closes ground
+GROWN_M = 1.0  # the least step that closes ground
 
 
 @dataclass(frozen=True)
@@ -182,12 +182,12 @@ def _splice(t_s: np.ndarray, range_m: np.ndarray, by_radio: np.ndarray) -> np.nd
     rows = np.arange(len(t_s))
     if 2 * len(taped) > len(t_s):
         return ~by_radio & (first < rows) & (rows < last)
-    return ~by_radio & ((rows < last) | (range_m[last:].max() - range_m[last] < _GROWN_M))
+    return ~by_radio & ((rows < last) | (range_m[last:].max() - range_m[last] < GROWN_M))
 
 
 def _biases_m(t_s: np.ndarray, range_m: np.ndarray, by_radio: np.ndarray) -> np.ndarray:
     """By each taped range between two of the radio's that agree. No gap that opened meanwhile can be in those."""
     radioed, taped = np.flatnonzero(by_radio), np.flatnonzero(~by_radio)
-    is_steady = np.concatenate([[False], np.abs(np.diff(range_m[radioed])) < _GROWN_M, [False]])
+    is_steady = np.concatenate([[False], np.abs(np.diff(range_m[radioed])) < GROWN_M, [False]])
     taped = taped[is_steady[np.searchsorted(radioed, taped)]]
     return np.interp(t_s[taped], t_s[radioed], range_m[radioed]) - range_m[taped]

@@ -12,7 +12,7 @@ from scipy.sparse.csgraph import connected_components
 from scipy.spatial import cKDTree
 
 from icestake.field.crevasses.sudden import breaks
-from icestake.field.links.histories import Histories
+from icestake.field.links.histories import GROWN_M, Histories
 from icestake.field.links.rates import Ranging
 from icestake.field.links.stepped import Suspects
 from icestake.field.links.steps import WIDE_M
@@ -33,6 +33,7 @@ _ON_A_PIECE = 0.5  # a receiver that is barred, or not usable, lies just outside
 _LEAP = 0.25  # more than the errors of two rough places. Many links outlast a narrower gap
 _FEWEST_TORN, _FEWEST_FRESH = 4, 3
 _OVERDUE_HOPS, _BREAK_HOPS = 5, 3
+_NEWEST_READINGS = 4  # a link that grew within these may span a gap that no step has yet confirmed
 _AS_OLD_S = 900.0  # links that began together have had their first readings within this time
 
 
@@ -72,7 +73,7 @@ def torn_links(
     unread = np.flatnonzero(is_near & (newest_s < broke_s))
     if not len(overdue) + len(unread):
         return Suspects.none()
-    around = _Around(links, sound_s)
+    around = _Around(links, np.where(_has_just_grown(links, t_s), -np.inf, sound_s))
     due_s = np.maximum(newest_s[overdue] + gap_s / 2, busy_s[overdue] - gap_s)
     overdue = overdue[
         [not around.joins(link, since_s, _OVERDUE_HOPS) for link, since_s in zip(overdue, due_s, strict=True)]
@@ -163,6 +164,14 @@ def less_carried_off(
     is_gone = 2 * (is_on & is_alarmed).sum(axis=1) >= np.maximum(is_on.sum(axis=1), 1)
     is_gone[is_gone] = shapely.dwithin(pieces[is_gone], torn, 1.0)
     return shapely.MultiPolygon(pieces[~is_gone].tolist())
+
+
+def _has_just_grown(links: Histories, t_s: float) -> np.ndarray:
+    counts, has_grown = links.counts_until(t_s), np.zeros(len(links), bool)
+    for back in range(1, _NEWEST_READINGS + 1):
+        rows = (links.offsets[:-1] + counts - back)[has_two := counts > back]
+        has_grown[has_two] |= links.range_m[rows] - links.range_m[rows - 1] >= GROWN_M
+    return has_grown
 
 
 def _ranged_on_s(links: Histories, newest_s: np.ndarray, stakes: int) -> np.ndarray:
