@@ -33,6 +33,8 @@ class Claim(NamedTuple):
         """Clocks decide. Failing that a shared time beats a lone one, and then one kept longer by the margin."""
         if self.outnumbers(other) or other.outnumbers(self):
             return self.clocks > other.clocks
+        if bool(self.clocks) != bool(other.clocks) and abs(self.kept_s - other.kept_s) <= margin_s:
+            return bool(self.clocks)  # stakes that stopped together guess alike, so their sharing it proves nothing
         if (self.backing == ALONE) != (other.backing == ALONE):
             return other.backing == ALONE
         if abs(self.kept_s - other.kept_s) > margin_s:

@@ -91,7 +91,7 @@ class Timekeeper:
         self._is_new_disk, self._whole_wake = not last_s, 1 + own_address % WHOLE_ROUNDS
         if self._may_be_turns_off:
             self._whole_wake = LOST_ROUNDS if self._is_new_disk else 1
-        lead_s = math.nan if self._is_guess and self._is_new_disk else logbook.stored_lead_s(disk)
+        lead_s = math.nan if self._is_guess else logbook.stored_lead_s(disk)  # a guess is no witness
         self._poll = Poll(own_address, self.now_s + (lead_s if self.is_clock_wrong else 0.0), self.tolerance_s)
         self._poll.review(self.now_s, MOST_CLOCKS * (radio.clock_error_s > logbook.MOST_CLOCK_ERROR_S))
         self._save()
