@@ -47,6 +47,8 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [The scoreboard](project/the-scoreboard.md)
 - [Two faults that only the full survey showed](project/what-only-the-full-survey-showed.md)
 - [Two faults under the libraries' lowest versions](project/faults-under-the-lowest-versions.md)
+- [What the first fixes since 0.9.0 cost in CPU](project/cpu-of-the-fixes-since-0.9.0.md)
+- [What the fixes after 0.9.0 cost](project/what-the-fixes-after-0.9.0-cost.md)
 - [What the fixes cost against 0.7.0](project/what-the-fixes-cost.md)
 
 ## Belief propagation, the cold start and regions
@@ -103,6 +105,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 ## GPS receivers
 
 - [A dispute lapsed, and did not spread](receivers/a-dispute-lapsed.md)
+- [A doubt that no record held](receivers/a-doubt-that-no-record-held.md)
 - [A first fix is believed unchecked](receivers/a-first-fix-is-believed-unchecked.md)
 - [A first map waits for word, in a survey of any size](receivers/a-first-map-waits-for-word.md)
 - [A group that is moved with silent receivers](receivers/moved-with-silent-receivers.md)
@@ -124,6 +127,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Holding a receiver's doubt as a bound gains nothing](receivers/a-receivers-doubt-as-a-bound.md)
 - [How GPS corrections blend with the mesh](receivers/blending-gps-with-the-mesh.md)
 - [One folded baseline held the whole survey](receivers/one-folded-baseline-held-the-survey.md)
+- [One witness sees only a length](receivers/one-witness-sees-only-a-length.md)
 - [One wrong receiver among few](receivers/one-wrong-receiver-among-few.md)
 - [Receivers on still banks](receivers/receivers-on-still-banks.md)
 - [Receivers on two links, and the mesh's word on a fix](receivers/receivers-on-two-links.md)
@@ -155,15 +159,19 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A restart kept a radio's recovery as its fault](faults/a-restart-kept-the-end-of-a-fault.md)
 - [A restart waits for the next fix](faults/a-restart-waits-for-the-next-fix.md)
 - [A restarted mesh drifts ahead of its tie points](faults/a-restarted-crowd-drifts.md)
+- [A restarted peer accuses nobody](faults/a-restarted-peer-accuses-nobody.md)
 - [A roll call tells an outage of GPS from a cut](faults/a-roll-call-of-gps-stakes.md)
 - [A slip while the stakes were off](faults/a-slip-while-switched-off.md)
 - [A stake that vanished beside long-dead ones was never `lost`](faults/lost-beside-the-long-dead.md)
 - [A stake that was put back raised no `moved` alarm](faults/a-stake-that-was-put-back.md)
 - [A storm passed for a cut](faults/a-storm-passed-for-a-cut.md)
 - [A survey that was moved whole blamed all its receivers](faults/a-survey-that-is-moved-whole.md)
+- [A suspicion must not spread](faults/a-suspicion-must-not-spread.md)
 - [A timer, not evidence, ended the doubt after a slip](faults/a-timer-ended-a-slip.md)
 - [Altitudes that grow stale](faults/stale-altitudes.md)
+- [An old range list outlived a move](faults/an-old-list-outlived-a-move.md)
 - [Baselines from before a partition](faults/baselines-from-before-a-partition.md)
+- [Bytes in the second hour after a storm](faults/bytes-in-the-second-hour-after-a-storm.md)
 - [Doubt that only links can clear](faults/doubt-that-only-links-clear.md)
 - [False `moved` alarms](faults/false-moved-alarms.md)
 - [False alarms](faults/false-alarms.md)
@@ -171,6 +179,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Ice that sinks where it lies](faults/ice-that-sinks.md)
 - [It takes a quorum of anchors to show an outage](faults/a-quorum-of-anchors.md)
 - [Naming a move without a new place](faults/a-move-without-a-new-place.md)
+- [New links put off the watch on the old ones](faults/new-links-put-off-the-watch.md)
 - [One move restarts a logged survey](faults/one-move-restarts-a-logged-survey.md)
 - [One stake's shift names the rest of its group](faults/a-shift-names-its-companions.md)
 - [Radios that come right](faults/radios-that-come-right.md)
@@ -183,6 +192,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Telling a lost stake from a dead link or a storm](faults/lost-stakes.md)
 - [The defences against storms, off and on](faults/defence-against-storms.md)
 - [The new place names a move](faults/the-new-place-names-a-move.md)
+- [Time out of contact is no evidence](faults/time-out-of-contact-is-no-evidence.md)
 - [Two meshes that meet](faults/two-meshes-that-meet.md)
 - [What a replanted pair left behind, and why a spur turned](faults/what-a-replanted-pair-left-behind.md)
 - [What a stake remembers over a restart](faults/restarts.md)
@@ -193,6 +203,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A byte that cost a link](radio/a-byte-that-cost-a-link.md)
 - [A jammed crowd starved itself](radio/a-jammed-crowd-starved-itself.md)
 - [A plain restart closed a crowd for 70 to 90 rounds](radio/a-restart-hushed-a-crowd.md)
+- [A recorded frame passed 29 hours later](radio/a-recording-passed-a-day-later.md)
 - [A second roll call kept a wiped crowd quiet](radio/a-second-roll-call.md)
 - [A silence that fed itself](radio/silence-that-fed-itself.md)
 - [Frames in other units passed the checksum](radio/frames-in-other-units.md)
@@ -206,7 +217,9 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [The far end pays for its answers](radio/answers-have-a-cost.md)
 - [The ice carried a survey off the grid of places on air](radio/drift-off-the-grid.md)
 - [Twin tags two hops apart](radio/twin-tags-two-hops-apart.md)
+- [Two sleeping groups stayed deaf to each other](radio/sleeping-groups-never-met.md)
 - [Two surveys on one channel, and twins of 27 bits](radio/surveys-on-one-channel.md)
+- [Two swapped counts silenced a stake](radio/swapped-counts-silenced-a-stake.md)
 - [When a belief is worth sending](radio/censoring-rules.md)
 - [Where a real radio loses ground](radio/where-a-real-radio-loses-ground.md)
 
@@ -216,15 +229,19 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A clock that was 29 hours off passed for right](clocks/a-clock-that-is-whole-turns-off.md)
 - [A radio's queue dragged the survey's time](clocks/queued-frames-dragged-the-time.md)
 - [A waiting submission was dated by a wrong clock](clocks/submissions-dated-by-a-wrong-clock.md)
+- [A wiped stake that was a turn ahead came back late](clocks/a-wiped-stake-that-was-a-turn-ahead-came-back-late.md)
 - [A wrong clock with a lost disk](clocks/lost-disk-and-wrong-clock.md)
 - [Age between rare fixes](clocks/age-between-rare-fixes.md)
+- [Guessed times outvoted sound clocks](clocks/guesses-outvoted-sound-clocks.md)
 - [One time that never jumps](clocks/survey-time.md)
 - [Stakes switched on early misdated the survey](clocks/switched-on-before-the-start.md)
+- [The first stake's wrong clock dated the whole survey](clocks/one-wrong-clock-dated-the-survey.md)
 - [Waits that were counted in rounds](clocks/waits-counted-in-rounds.md)
 - [With drifting clocks, a plain silence broke `widening`](clocks/drift-was-taken-back.md)
 
 ## Readings, and stakes' disks
 
+- [A backup was copied over a running disk](readings/a-backup-copied-over-a-running-disk.md)
 - [A commit whose sync failed came back](readings/failed-syncs.md)
 - [A cursor without memory](readings/a-cursor-without-memory.md)
 - [A dense crowd on a slow channel lost readings to old disks and a wipe](readings/old-disks-on-a-slow-channel.md)
@@ -232,14 +249,18 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A hub could not refuse](readings/hubs-could-not-refuse.md)
 - [A keeper vouched for a failed sync, and an unreadable sector was never set aside](readings/failed-syncs-and-unreadable-sectors.md)
 - [A link with a full end kept pulling](readings/a-full-link-kept-pulling.md)
+- [A log that ended in its padding counted as damaged](readings/a-log-that-ends-in-its-padding.md)
+- [A lower budget stranded readings](readings/a-lower-budget-stranded-readings.md)
 - [A reading was used before its answer](readings/using-a-reading-before-its-answer.md)
 - [A refill was forgotten, and a full disk could not be read](readings/a-refill-was-forgotten.md)
 - [A row of a field log was stored twice](readings/a-row-stored-twice.md)
 - [A stake booted on a damaged log, and wrote over sound commits](readings/a-boot-on-a-damaged-log.md)
+- [A submission had one copy for 22 hours](readings/a-submission-had-one-copy-for-a-day.md)
 - [A torn block took a synced commit, and damage to the last one passed for a power cut](readings/a-torn-block-took-a-synced-commit.md)
 - [A wiped stake refused a reading that it was about to get back](readings/a-wiped-stake-refused-its-own-reading.md)
 - [Acknowledging on a scarce radio](readings/acknowledging-on-a-scarce-radio.md)
 - [An acknowledgement could be lost for good, or come from the wrong stake](readings/acknowledgements-lost-or-false.md)
+- [An upgrade overfilled real stakes' logs](readings/an-upgrade-overfilled-logs.md)
 - [Damage that SQLite does not report](readings/damage-that-sqlite-hides.md)
 - [Damage to the last write passed for a power cut](readings/damage-to-the-last-write.md)
 - [Dead stakes made the rest dearer, and full logs looked like lost stakes](readings/dead-stakes-for-weeks.md)
@@ -268,10 +289,14 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 
 - [1,000 hosts on sixteen machines](hosts/a-thousand-hosts-on-sixteen-machines.md)
 - [1,000 hosts on twelve machines](hosts/a-thousand-hosts-on-twelve-machines.md)
+- [`--data` folders that were not found, were shared, or were full](hosts/data-folders-lost-shared-and-full.md)
 - [`--readings` replaced a whole list with an empty one](hosts/a-list-replaced-by-an-empty-one.md)
+- [`ask` went back in time while a stake stalled](hosts/ask-went-back-after-a-stall.md)
 - [`collect` exited 0 before a host had its readings back](hosts/collect-before-catching-up.md)
+- [`readings` assumed that a folder was whole](hosts/readings-assumed-a-whole-folder.md)
 - [`readings` doubted a gap that had been made up for](hosts/gaps-that-were-made-up-for.md)
 - [`readings` omitted disks without a word](hosts/readings-omitted-disks.md)
+- [`retire` and `replace` ousted machines that still ran](hosts/ousting-machines-that-still-ran.md)
 - [`status` was quadratic in folders](hosts/status-was-quadratic-in-folders.md)
 - [`submit` said "refused" while its host restarted](hosts/refused-while-restarting.md)
 - [A backup revives a refused submission](hosts/a-backup-revived-a-refused-submission.md)
@@ -284,23 +309,30 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A host starts before it has read its history](hosts/starting-before-the-history-is-read.md)
 - [A host that was run again overwrote its saved disks](hosts/rerun-overwrote-the-dump.md)
 - [A host through a season: collections, restarts and waiting clients](hosts/a-host-through-a-season.md)
+- [A host without a stderr died at once](hosts/a-host-without-stderr.md)
 - [A key was granted twice](hosts/key-granted-twice.md)
 - [A key was too long for its copy](hosts/a-key-too-long-for-its-copy.md)
+- [A key whose recorders were all lost is granted again](hosts/a-key-whose-recorders-were-all-lost.md)
+- [A log that was rebuilt from the record gave a replacement no rows](hosts/a-rebuilt-log-had-no-acknowledgements.md)
 - [A lone host lost every reading when its `--data` folder was cleaned](hosts/a-lone-host-and-a-cleaned-folder.md)
 - [A lone host's new crevasse was unseen from another machine](hosts/readings-out-of-reach.md)
 - [A lost machine's log was never copied again](hosts/orphaned-logs.md)
 - [A lost machine's readings could be read only at the end](hosts/lost-machines-logs-were-unread.md)
 - [A new address emptied every `--data` disk](hosts/new-address-emptied-the-disks.md)
 - [A new address needed a restart of every host](hosts/replacing-hosts.md)
+- [A queued copy of a call outlived its refusal](hosts/a-queued-copy-outlived-its-refusal.md)
 - [A rack that was only cut off ran on beside its replacement](hosts/a-replaced-rack-that-ran-on.md)
 - [A replaced host's stakes came back overfull, and stayed closed](hosts/a-replaced-host-came-back-overfull.md)
+- [A replaced machine that was switched on again hid its replacement's alarms](hosts/a-returned-machine-hid-alarms.md)
 - [A replaced rack ran on](hosts/a-replaced-rack-ran-on.md)
 - [A requeued job started on empty disks, though RUN held every reading](hosts/logs-in-the-run-were-never-read-back.md)
 - [A restart without its disks forgot where they were](hosts/a-mistyped-data-folder.md)
 - [A second stall starved some slots](hosts/a-second-stall-starved-some-slots.md)
 - [A submission that was called saved was dropped](hosts/a-saved-submission-was-dropped.md)
+- [A submission was confirmed on too few copies](hosts/submissions-on-too-few-copies.md)
 - [After an upgrade a host refused its own folder](hosts/upgrade-refused-its-own-folder.md)
 - [After an upgrade a host refused the scenario of its own run](hosts/a-run-whose-scenario-is-now-refused.md)
+- [An empty host opened its ground before it had its readings back](hosts/an-empty-host-opened-its-ground.md)
 - [An old `--data` folder replaced a lone host's newer disks](hosts/an-old-data-folder-replaced-newer-disks.md)
 - [Answering `ask` on a busy host](hosts/asking-a-busy-host.md)
 - [Busy hosts](hosts/busy-hosts.md)
@@ -310,11 +342,15 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Every host that started asked every other for its keys](hosts/keys-in-copysets.md)
 - [Five gaps round a host's restart](hosts/leads-on-restarted-hosts.md)
 - [Half the receivers won the vote](hosts/half-the-receivers-won-the-vote.md)
+- [Handhelds' charts filled a host's memory](hosts/charts-filled-a-hosts-memory.md)
 - [Hosts could be tested only at a few faults a minute](hosts/simulating-hosts.md)
 - [Hosts died with the reader of their stderr](hosts/hosts-died-with-their-launcher.md)
+- [Hosts had no secret by default](hosts/hosts-had-no-secret-by-default.md)
 - [Hosts' packets have no secret](hosts/packets-have-no-secret.md)
 - [Keeping readings when a whole machine is lost](hosts/machine-loss.md)
 - [Keys waited after a reboot of all](hosts/keys-waited-after-a-reboot-of-all.md)
+- [Machines that were lost together took readings with them in silence](hosts/machines-lost-together.md)
+- [Many collections at once multiplied](hosts/collections-multiplied.md)
 - [New keys wait after a cleaning while one host is dead](hosts/keys-wait-after-a-cleaning.md)
 - [On overloaded hosts the mesh rang, and stakes blamed their radios](hosts/a-mesh-on-an-overloaded-host.md)
 - [One `submit` on a full disk froze a host](hosts/full-disk-froze-a-host.md)
@@ -323,12 +359,15 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [One copy of a disk hid the others](hosts/one-copy-hid-the-others.md)
 - [One key, one reading, with no coordinator](hosts/keys-across-hosts.md)
 - [Only 34% of stakes were usable after three of eight hosts were retired](hosts/a-third-usable-after-three-retirements.md)
+- [Readings counted as held back for good](hosts/held-back-for-good.md)
 - [Readings were repaired by a path for each pair of stores](hosts/one-reconciliation.md)
 - [Rebooted homes vouched for each other, and a dead host could not be given up](hosts/retiring-hosts.md)
 - [Recorded packets and frames were taken again](hosts/recorded-packets.md)
+- [Refusals whose outcome was open](hosts/refusals-whose-outcome-was-open.md)
 - [Retired hosts that reached only each other went on granting keys](hosts/ousted-hosts-granted-keys.md)
 - [Retirements, racks and reboots under client load](hosts/hosts-retired-under-load.md)
 - [The disks that a stop saved were trusted too little, and too long](hosts/disks-saved-at-a-stop.md)
+- [The refusal of a key rested on mere votes](hosts/a-refusal-rested-on-mere-votes.md)
 - [Two machines ran one host's stakes](hosts/two-machines-ran-one-hosts-stakes.md)
 - [Votes share their syncs](hosts/votes-that-share-a-sync.md)
 - [Where the cost goes as machines are added](hosts/scaling-out.md)
@@ -337,6 +376,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 
 - [A full disk hung one stake of each emulator](engines/a-log-line-in-a-stakes-socket.md)
 - [A low gear](engines/a-low-gear.md)
+- [A pause used up a stake's promised wake](engines/a-wake-that-a-pause-used-up.md)
 - [A season's record](engines/a-seasons-record.md)
 - [A stake's process grew past its limit](engines/a-stake-grew.md)
 - [Compiling the kernels on many cores](engines/compiling-on-many-cores.md)
@@ -345,6 +385,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Four seconds of a full disk ended the survey](engines/full-run-disk.md)
 - [One schedule for turns, a low gear and sleep](engines/one-schedule.md)
 - [Pacing real processes](engines/pacing.md)
+- [Pickles were loaded from other people's folders](engines/pickles-from-other-peoples-folders.md)
 - [Radios that sleep](engines/radios-that-sleep.md)
 - [Resuming a sim](engines/resuming-a-sim.md)
 - [SIGTERM ended a sim without its disks](engines/a-sim-that-was-told-to-stop.md)
@@ -352,6 +393,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Sleeping between beats, and saying less](engines/sleeping-between-beats.md)
 - [Staggered wakes, in eight slots](engines/staggered-wakes.md)
 - [The estimator's hot path](engines/the-hot-path.md)
+- [The sim deleted users' files](engines/the-sim-deleted-users-files.md)
 - [The world's randomness is hashed, not streamed](engines/hashed-randomness.md)
 - [What a stake's process costs](engines/stake-processes.md)
 - [What goes wrong only after a long time](engines/long-runs.md)
@@ -361,42 +403,60 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 
 - [`check` did not judge restored stakes, or miss a killed host's last traffic](checking/traffic-that-check-did-not-miss.md)
 - [`check` excused real losses](checking/check-excused-real-losses.md)
+- [`check` passed a record without its handhelds' rows](checking/missing-handhelds-passed.md)
 - [`check` passed records with gaps](checking/check-passed-records-with-gaps.md)
 - [`check` says when missing traffic keeps it from judging](checking/check-cannot-judge.md)
 - [`check` trusted the stakes' own word](checking/check-trusted-the-stakes.md)
+- [`slack_m` was judged only after a fault](checking/slack-was-judged-only-in-faults.md)
 - [A check that streams](checking/a-check-that-streams.md)
 - [A clock that ran ahead was excused as a queue](checking/a-fast-clock-was-excused.md)
 - [A dead life's sleep excused the next](checking/a-dead-lifes-sleep.md)
+- [A declared loss of 1% excused a lost rack's readings](checking/a-little-loss-excused-a-lost-rack.md)
+- [A negative age passed](checking/a-negative-age-passed.md)
 - [A path passed for a URI, and a damaged footer for sound](checking/paths-and-footers.md)
+- [A short part passed for the whole one of its name](checking/short-parts-under-whole-names.md)
+- [A test of memory depended on the tests before it](checking/a-memory-test-that-depended-on-its-order.md)
 - [A torn copy is known by what its estimates came after](checking/estimates-count-what-they-follow.md)
 - [Auditing cuts and handhelds](checking/auditing-cuts-and-handhelds.md)
 - [Auditing moves, collections and normal points](checking/auditing-the-season.md)
 - [How often would an ideal observer break `recovery`?](checking/recovery-floor.md)
 - [Judging durable when ends drift apart](checking/judging-durable.md)
 - [Making the built-in scenarios hard for the right reasons](checking/built-in-layouts.md)
+- [One flat battery voided `recovery`](checking/a-flat-battery-voided-recovery.md)
 - [The central bound: exact marginals, shared errors and proven mirrors](checking/central-bound.md)
 - [The ideal observer did not start](checking/the-ideal-observer-did-not-start.md)
+- [The promises of 0.9.0, against clients' histories](checking/the-promises-of-0.9.0.md)
 - [Two runs of one scenario were taken for one](checking/two-runs-taken-for-one.md)
 - [What the outside audit found in 0.6.0](checking/audits-of-0.6.0.md)
 
 ## Crevasses
 
 - [`opening` beside replanted stakes never cleared](crevasses/gaps-beside-replanted-stakes.md)
+- [A briefing denied a gap that stakes had reported](crevasses/a-briefing-denied-a-gap.md)
 - [A crevasse followed its stakes, and not the ice](crevasses/replanting-carried-a-crevasse-away.md)
 - [A crevasse that opened during an outage was never listed](crevasses/a-crevasse-from-an-outage.md)
 - [A crevasse was carried on by guesswork over a winter](crevasses/crevasses-over-a-winter.md)
 - [A crevasse's bar followed its stakes, or a guessed speed](crevasses/a-bar-is-swept-to-the-speed-bound.md)
 - [A crevasse's width faded as readings grew](crevasses/a-width-that-faded.md)
+- [A cut after a pause](crevasses/a-cut-after-a-pause.md)
+- [A field of slow crevasses was clear for six days](crevasses/a-field-of-crevasses-was-clear-for-a-week.md)
 - [A full log hid gaps, so logs were allowed to overfill](crevasses/a-full-log-hid-gaps.md)
+- [A gap that a crew had taped was ignored](crevasses/a-taped-gap-was-ignored.md)
 - [A gap that frames still cross](crevasses/frames-beyond-ranging.md)
 - [A gap that tears its links, on the central map](crevasses/a-torn-gap-on-the-central-map.md)
 - [A gap that tore most links was not listed](crevasses/gaps-that-tear-links.md)
 - [A host with no second machine saw no new crevasse](crevasses/lone-host-saw-no-crevasse.md)
 - [A link's opening rate and its interval](crevasses/link-rates.md)
 - [A log that stops across a line](crevasses/a-log-that-stops-across-a-line.md)
+- [A lost host's folder took away the bar of a gap on its border](crevasses/a-lost-folder-took-a-bar-away.md)
 - [A new crevasse was not listed long past the record's end](crevasses/crevasses-went-unlisted-past-the-end.md)
 - [A new hole was taken for ice](crevasses/a-new-hole-was-taken-for-ice.md)
 - [A replaced machine erased a crevasse](crevasses/replaced-host-erased-a-crevasse.md)
+- [A replanted group was a sure gap, and gave a still crevasse a rate](crevasses/a-large-block-was-a-sure-gap.md)
+- [A replanting lost a crevasse's width](crevasses/a-replanting-lost-a-width.md)
+- [A route could lie wholly inside a gap that had silenced its far bank](crevasses/a-gap-that-silenced-its-bank.md)
+- [A snapshot dropped submitted readings, and changed others](crevasses/a-snapshot-changed-submitted-readings.md)
+- [An edge that only slid was listed as a short crack](crevasses/a-sliding-edge-was-a-short-crack.md)
 - [An id can pass to another crevasse](crevasses/ids-of-crevasses.md)
 - [Crevasses that are missed](crevasses/crevasses-that-are-missed.md)
 - [False `opening` alarms in crowds](crevasses/false-openings-in-crowds.md)
@@ -405,6 +465,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Gaps that the central map left clear](crevasses/gaps-in-slow-logs.md)
 - [Gaps whose banks slide, or that step twice](crevasses/gaps-that-slide-or-step-twice.md)
 - [Ground stayed clear until a detector recognised a crevasse](crevasses/close-on-evidence.md)
+- [New stakes on a gap's rims lifted its bar](crevasses/new-stakes-lifted-a-gaps-bar.md)
 - [One glitch closed a third of a survey for a day](crevasses/a-glitch-that-looked-like-a-break.md)
 - [Planting more stakes closed a crevasse](crevasses/more-stakes-closed-a-crevasse.md)
 - [Remembering crevasses](crevasses/crevasse-inventory.md)
@@ -424,14 +485,22 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 
 - [`--avoid` dropped whole files of a zip, a folder or a KMZ](routes/areas-lost-in-archives.md)
 - [`route` wrote over its own `--avoid` file](routes/route-over-its-own-input.md)
+- [A backup revived a withdrawn inspection](routes/a-backup-revived-an-inspection.md)
 - [A dead network was shown as sound](routes/dead-network-shown-as-sound.md)
 - [A dead survey still gave routes, and a killed run was "usable now"](routes/routes-from-a-dead-survey.md)
 - [A lasting route skipped rounds](routes/a-lasting-route-skipped-rounds.md)
+- [A list of booleans crashed `--avoid`](routes/a-list-of-booleans-crashed-avoid.md)
 - [A loop that was driven barred only its line](routes/driven-loops.md)
+- [A picture passed for inspected ground](routes/a-picture-passed-for-inspected-ground.md)
+- [A renamed no-go file skipped its checks](routes/a-renamed-file-skipped-its-checks.md)
 - [A replanted neighbour carried a vanished stake's zone away](routes/replanting-carried-a-vanished-stake-away.md)
 - [A route depended on the order of the folders](routes/folders-with-different-ground.md)
 - [A time far past the record](routes/a-time-far-past-the-record.md)
+- [A watched page that was left in the past took no news](routes/a-page-left-in-the-past-took-no-news.md)
 - [An export over an open GeoPackage kept the old zones](routes/export-over-an-open-geopackage.md)
+- [An inspection lifted bars that were newer than the visit](routes/an-inspection-lifted-newer-bars.md)
+- [An inspection lifted the bar of a gap that opened after it](routes/an-inspection-lifted-a-later-leap.md)
+- [An output replaced a link, and left the old route on the card](routes/an-output-replaced-a-link.md)
 - [Files of shapes that passed for documents](routes/shapes-that-passed-for-documents.md)
 - [Finding the shortest way](routes/routing.md)
 - [Ground was closed for no reason](routes/closed-for-no-reason.md)
@@ -442,12 +511,14 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [No-go areas that GDAL skips](routes/shapes-that-gdal-skips.md)
 - [No-go areas that shrank to a point](routes/no-go-areas-that-shrank.md)
 - [No-go areas that were lost in silence](routes/no-go-areas-lost.md)
+- [One tape across a gap mended its torn links](routes/one-tape-mended-a-gap.md)
 - [Predicted tracks passed for new fixes](routes/predicted-tracks.md)
 - [Routes crossed 40-degree ice on a large outline](routes/slope-on-large-outlines.md)
 - [Routes crossed declared gaps in the elevations](routes/gaps-in-the-elevations.md)
 - [Routes on the map page](routes/routes-on-the-page.md)
 - [Slopes were judged in the map's metres](routes/slopes-on-a-stretched-map.md)
 - [The field tools could disagree with the stakes on degrees](routes/degrees-in-the-field-tools.md)
+- [The field tools misread a run that was killed](routes/a-killed-run-passed-for-a-live-one.md)
 - [The field tools took a record with missing parts for whole](routes/routes-from-a-torn-copy.md)
 - [The morning's briefing is the difference of two maps](routes/the-mornings-briefing.md)
 - [The page opened empty, froze, and left out the cautions](routes/the-pages-routes.md)
@@ -456,16 +527,24 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 
 ## Handhelds
 
+- [A day switched off ended a handheld's saved hazards](handhelds/saved-hazards-ended-by-time-alone.md)
 - [A doubt that waited ten rounds](handhelds/a-doubt-that-waited-ten-rounds.md)
 - [A gap that opened at once never reached a handheld](handhelds/sudden-gaps-on-handhelds.md)
 - [A gap that was judged after its ground was drawn](handhelds/a-gap-judged-after-its-ground-was-drawn.md)
 - [A handheld forgot a crevasse whose banks were wiped in turn](handhelds/a-crevasse-through-two-wipes.md)
+- [A handheld showed ground whose news could not reach it](handhelds/ground-whose-news-could-not-come.md)
+- [A handheld watched only the ends of a Garmin route](handhelds/half-a-garmin-route-was-watched.md)
+- [A handheld with a slow clock dropped the stakes' alerts in silence](handhelds/a-wrong-clock-dropped-the-news.md)
 - [A handheld's map comes sooner](handhelds/a-handhelds-map-comes-sooner.md)
 - [A killed host lost its last rows of `handhelds/`](handhelds/handheld-rows-after-a-kill.md)
 - [A late piece of a far tile never arrived](handhelds/holes-in-far-tiles.md)
 - [A map that rests](handhelds/a-map-that-rests.md)
+- [A real handheld's file did not grow old](handhelds/a-saved-map-did-not-grow-old.md)
+- [A receiver's growing backlog passed for current](handhelds/a-growing-backlog-of-fixes.md)
 - [A restart erased a known crevasse from every handheld](handhelds/crevasses-across-restarts.md)
+- [A standing warning about a route hid a new cut](handhelds/a-standing-warning-hid-a-new-cut.md)
 - [A way stayed open round the end of a tear](handhelds/a-neck-beside-a-tear.md)
+- [An emulated handheld took late frames for fresh](handhelds/late-frames-passed-for-fresh.md)
 - [Clear ground is a lease](handhelds/clear-ground-is-a-lease.md)
 - [Gaps that opened while nobody could say so](handhelds/a-gap-that-opened-in-a-pause.md)
 - [Getting the map to a team by radio](handhelds/map-by-radio.md)
@@ -474,39 +553,72 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [News of a hazard stopped at stakes that were still settling](handhelds/hazards-stopped-at-busy-stakes.md)
 - [News that keeps its deadline](handhelds/news-that-keeps-its-deadline.md)
 - [Stakes cannot doze under a standing handheld](handhelds/no-dozing-under-a-handheld.md)
+- [Stakes that no word knew of stood on clear ground](handhelds/stakes-that-no-word-knew-of.md)
 - [The rim's word goes inwards](handhelds/a-rims-word-goes-inwards.md)
 - [Two crevasses that handhelds missed](handhelds/crevasses-that-handhelds-miss.md)
 
 ## Real stakes and the office
 
+- [`import` passed over sources, or dropped sound rows with damaged ones](office/sources-were-passed-over.md)
+- [`import` trusted whatever SQLite made of a copied disk](office/fetched-disks-were-trusted.md)
 - [A buffered GGA sentence passed for a new fix](office/buffered-gga-sentences.md)
+- [A byte-order mark changed the secret](office/a-secret-with-a-byte-order-mark.md)
 - [A fleet and a long run, as their users meet them](office/fleets-and-long-runs-as-users-meet-them.md)
+- [A fleet had no secret unless one was asked for](office/fleets-had-no-secret.md)
 - [A hung receiver's sentence passed for current](office/a-hung-receiver.md)
+- [A list could add to a reading, replace it, or be another survey's](office/a-reading-had-two-values.md)
 - [A real stake's first start needed 410 MB](office/memory-of-the-first-start.md)
+- [A replacement took no notice](office/a-replacement-took-no-notice.md)
+- [A restored folder gave a notice's number twice](office/a-restored-folder-reused-a-number.md)
+- [A restored office routed over a known gap](office/renewals-named-no-news.md)
 - [A resumed real stake took old frames for news](office/old-frames-after-a-pause.md)
+- [A second notice before the start dropped the first](office/notices-before-the-start.md)
+- [A stake handed over to a release that could not start it](office/a-release-that-could-not-start.md)
 - [A stake whose folder was replaced by a copy has no socket and no lock](office/a-stakes-folder-replaced-by-a-copy.md)
 - [A stake wrote on to files that had been removed](office/files-removed-while-open.md)
+- [A stalled reader stopped a real stake](office/a-stalled-reader-stopped-a-stake.md)
+- [A wiped stake on a battery missed the notice](office/a-wiped-sleeper-missed-the-notice.md)
+- [An earlier visit's log passed for the missing one](office/an-earlier-visits-log.md)
+- [An office's map showed the planting waypoints as the truth](office/waypoints-shown-as-the-truth.md)
+- [An office's old parts passed for new ones](office/old-parts-passed-for-new.md)
 - [An RTK receiver looked frozen](office/rtk-looked-frozen.md)
+- [Any folder gave receipts](office/any-folder-gave-receipts.md)
+- [Any user of a stake's computer could read the fleet's secret](office/anyone-could-read-a-stakes-secret.md)
 - [Changing a running fleet](office/changing-a-running-fleet.md)
 - [Gateways: getting what stakes know to an office](office/gateways.md)
+- [News went with a restart, or waited though its route was back](office/news-was-lost-or-late.md)
 - [One real stake](office/one-real-stake.md)
 - [Rehearsing real devices](office/rehearsing-real-devices.md)
+- [Reset clocks undid a change of settings](office/a-reset-clock-undid-a-change.md)
 - [Sound GGA sentences were refused, and empty ones taken](office/gga-fields.md)
+- [The battery's days assumed a sleep that never came](office/a-computer-that-never-slept.md)
 - [The office under faults](office/office-under-faults.md)
 - [The office's clear ground is a lease](office/the-offices-lease.md)
+- [Two offices' parts of one name and size passed for copies](office/two-offices-parts-of-one-size.md)
 - [What one gateway can carry](office/a-gateways-roofline.md)
 
 ## Plans and input files
 
+- ["Non-glacier" was ice](planning/non-glacier-was-ice.md)
 - [`--out` overwrote the field log](planning/outputs-overwrote-inputs.md)
 - [`plan` dropped rock that was in another layer, or malformed](planning/rock-in-other-layers.md)
 - [`plan` misread three kinds of ground file in silence](planning/rock-drawn-as-a-line.md)
 - [A "proglacial lake" was planned as ice](planning/polygons-that-may-not-be-ice.md)
+- [A ballpark datum shift moved a no-go area by 96 m](planning/a-ballpark-datum-shift.md)
 - [A field log in milliseconds was accepted](planning/logs-in-milliseconds.md)
+- [A KML layer in a folder lost its attributes](planning/kml-attributes-were-dropped.md)
+- [A nunatak drawn in one line with the outline was filled](planning/a-one-line-nunatak-was-filled.md)
 - [A plan predicts the stakes' own usable share](planning/a-plan-that-predicts.md)
+- [A plan's `write` destroyed its inputs](planning/a-plan-destroyed-its-inputs.md)
 - [A polygon in a hole of the outline](planning/a-polygon-in-a-hole.md)
 - [A run copied ground files without their sidecars](planning/sidecars-of-ground-files.md)
+- [A run of 0.8.0 did not open, for a column that it had ignored](planning/a-stored-table-with-a-new-column.md)
 - [An Arctic DEM in degrees was read as terraces](planning/polar-terraces.md)
+- [An older outline filled a newer one's hole](planning/an-older-outline-filled-a-hole.md)
+- [An unpacked raster was scaled twice](planning/a-raster-was-scaled-twice.md)
+- [Any two bands passed for a velocity](planning/any-two-bands-were-a-velocity.md)
+- [Exports replaced files by name](planning/exports-replaced-others-work.md)
+- [GDAL misread a NetCDF grid's axes](planning/netcdf-axes-were-misread.md)
 - [Ground metres on a map that is not true to scale](planning/map-scale.md)
 - [Heights called `altitude` were dropped](planning/heights-under-another-name.md)
 - [Ids in CSV files](planning/ids-in-csv-files.md)

@@ -172,3 +172,11 @@ An independent tester (a model) replayed all 90 on commit 8da9378b. These did no
 | public-20 | An open bug. Nothing is listed, but stakes raise a false `opening`. | `raise_no_opening` |
 | page-2 | The crevasse's interval holds on all five days. On one of them the script also picks up another line near by, which is listed as `closed`. | `added_up_over_the_stakes_old_holes` |
 | stress-3 | The limit on new keys: two dead hosts are not retired, and others have lost their disks. | `replaced_beside_two_dead_ones` |
+
+## Also open
+
+- A stake that is moved while off and cannot range: `test_a_replanted_stake_that_cannot_range_is_not_on_clear_ground`.
+- known-202: `plan` prints its bound, but stakes do not widen when receivers outrun it. No test.
+- load-5: a reply socket for each client needs a new control protocol, since clients connect to the host's one socket.
+- A dead stake's bar spreads after a restart of all, from 6 ha of clear ground to 0.9. Its witnesses seem to forget its place. No test.
+- `Lookout.bar_newcomer` takes a restarted peer for a new stake, and bars its ring for nothing. No test.
