@@ -1,7 +1,8 @@
 """From real stakes to a route on a handheld's map.
 
 Hosts keep to the wall clock, so which frames arrive, and so which cells are holes, differs from run to run. The tests
-ask how much ground is clear, and take the ends of their routes from the map.
+ask how much ground is clear, and take the ends of their routes from the map. A handheld rightly goes blank when the
+other host's stakes fall silent for a second, so its map is judged while both hosts run.
 """
 
 import json
@@ -20,7 +21,7 @@ from icestake.record.handhelds import read_handhelds
 from icestake.world.builtin import Layout, survey
 from icestake.world.placement import place
 from icestake.world.run_folder import load_run_scenario
-from tests.engines.host.support import Fleet, answer, estimates, line
+from tests.engines.host.support import Fleet, answer, estimates, eventually, line, total
 from tests.field.browser import CHROMIUM, browser
 from tests.field.test_map import route, share_of
 from tests.world.support import write
@@ -47,25 +48,49 @@ def saved(tmp_path_factory):
         for index in range(2):
             hosts.start(index, module="icestake")
         joined_s = max(answer(hosts.runs[0], stake)["t_s"] for stake in MADE.stakes.ids)
-        answer(hosts.runs[0], MADE.stakes.ids[0], after_s=joined_s + 130 * ROUND_S)
-        icestake("handheld", hosts.runs[1], "--at", f"{X},{Y}", "--out", folder / "team.json")
+        answer(hosts.runs[0], MADE.stakes.ids[0], after_s=joined_s + 90 * ROUND_S)
+        shown_s = eventually(lambda: both_maps(hosts.runs, folder / "team.json"))
         blank = icestake("handheld", hosts.runs[0], "--at", f"{X + 900},{Y}", "--out", folder / "far.json", code=1)
         outside = icestake("handheld", hosts.runs[0], "--at", f"{X + 9000},{Y}", "--out", folder / "no.json", code=2)
         hosts.stop()
     assert "no ground is clear" in blank and "outside the survey" in outside
-    return folder / "team.json", hosts.runs
+    return folder / "team.json", hosts.runs, shown_s
+
+
+def both_maps(runs, path):
+    """Saves a visitor's, and gives the time of the team's. They may fall short only if a host has really stalled."""
+    before = stalls(runs)
+    let_pass(runs, 40)
+    visit = CliRunner().invoke(main, ["handheld", str(runs[1]), "--at", f"{X},{Y}", "--out", str(path)])
+    row = read_handhelds(runs)["=team 1"][-1]
+    if visit.exit_code == 0 and covers_both_hosts(runs, clear_of(path), shapely.from_wkb(row["clear"])):
+        return row["t_s"]
+    let_pass(runs, 40)  # for the hosts' next reports
+    assert stalls(runs) > before, visit.output
+
+
+def stalls(runs):
+    return sum(total(run, name) for run in runs for name in ("late_rounds", "skipped_rounds", "frames_late"))
+
+
+def let_pass(runs, rounds):
+    stake = MADE.stakes.ids[0]
+    answer(runs[0], stake, after_s=answer(runs[0], stake)["t_s"] + rounds * ROUND_S)
 
 
 def clear_of(path):
     return read_handheld_map(path).ground().clear
 
 
-def assert_covers_both_hosts(clear, runs):
+def covers_both_hosts(runs, *grounds):
     """Cells cost a quarter of each half's ground, along the survey's edge."""
     hosts = place(load_run_scenario(runs[0]), 2)
     halves = [shapely.MultiPoint(MADE.stakes.xy[hosts == index]).convex_hull for index in range(2)]
-    assert all(clear.intersection(half).area > 0.4 * half.area for half in halves)
-    assert clear.distance(shapely.Point(X, Y)) < 45
+    return all(
+        clear.intersection(half).area > 0.4 * half.area and clear.distance(shapely.Point(X, Y)) < 45
+        for clear in grounds
+        for half in halves
+    )
 
 
 def ends_on(path):
@@ -86,12 +111,13 @@ def options(start, end):
 
 def test_a_scenarios_handheld_is_recorded_and_judged_on_several_hosts(saved):
     rows, report = read_handhelds(saved[1])["=team 1"], check_runs(saved[1], central=False)
-    assert_covers_both_hosts(shapely.from_wkb(rows[-1]["clear"]), saved[1])
+    (row,) = (row for row in rows if row["t_s"] == saved[2])
+    assert covers_both_hosts(saved[1], shapely.from_wkb(row["clear"]))
     assert report.handhelds["stake_rounds"] > 500 and "their clear ground held" in report.text()
 
 
 def test_a_visitor_saves_the_ground_of_both_hosts(saved):
-    assert_covers_both_hosts(clear_of(saved[0]), saved[1])
+    assert covers_both_hosts(saved[1], clear_of(saved[0]))
 
 
 def test_a_route_keeps_to_the_saved_ground_until_its_word_runs_out(saved, tmp_path):
