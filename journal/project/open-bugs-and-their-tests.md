@@ -54,8 +54,6 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | the rest of page-4, page-5, K123, calls-2 and K135 | rates, false lines, exit codes, a recorded claim | none | |
 | K24 | no `lost` | `vanishes_from_a_crowd` | five together |
 | K28 | the past changes | `readings_that_arrive_late` | |
-| K125 | `check` excuses gaps | `excuse_no_gap_at_another_time` | a crash in a sleep |
-| P297 | `check` passes a part | `lacks_a_machines_folder` | |
 | K124 | a host without its folder | `lost_its_folder_leaves_a_flat_stake`, `a_replacement_repeats_no_row` | |
 | K128 | a log's row under two ids | none | |
 | K122 | `plan` is too hopeful | `foresees_its_stakes_own_share` | |

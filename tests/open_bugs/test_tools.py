@@ -21,8 +21,6 @@ from tests.field.zones.test_vouched import LOST_M, zones_of
 from tests.office.surveys import icestake
 from tests.open_bugs.marks import expect_failure
 from tests.open_bugs.test_cuts import ON_BATTERIES
-from tests.record.planted import Planted
-from tests.record.test_check import run_check
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
 
@@ -49,15 +47,6 @@ def test_plan_asks_which_of_two_unlabelled_polygons_is_ice(tmp_path, request):
     assert result.exit_code in (0, 2), result.output
     expect_failure(request, "polygons that no attribute tells apart are all taken for ice")
     assert result.exit_code == 2
-
-
-def test_rounds_that_a_host_skipped_excuse_no_gap_at_another_time(tmp_path, request):
-    """A skipped round is missing for all the host's stakes. Here each half lacks five others."""
-    run = Planted(tmp_path, rounds=20, health={"skipped_rounds": 5})
-    report = run.check(lambda number, i, estimate: None if number // 5 == 1 + i % 2 else estimate)
-    assert report.run.rounds == 20
-    expect_failure(request, "skipped rounds are counted without their times")
-    assert not report.holds
 
 
 def test_no_stake_that_was_never_heard_stands_on_clear_ground_in_an_uneven_layout(request):
@@ -122,10 +111,3 @@ def test_damaged_readings_give_the_same_answer_with_kept_as_without(tmp_path, re
     assert icestake("crevasses", run).exit_code == 2
     expect_failure(request, "a part is known by its name, size, time and footer")
     assert with_kept == 2
-
-
-def test_check_does_not_pass_a_record_that_lacks_a_machines_folder(tmp_path, request):
-    runs = Planted(tmp_path, machines=2).write()
-    assert run_check(*runs).exit_code == 0
-    expect_failure(request, "it says what is unchecked, and exits with 0")
-    assert run_check(runs[0]).exit_code

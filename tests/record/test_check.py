@@ -51,7 +51,7 @@ def test_the_settled_round_ends_a_long_calm(tmp_path, spans, number):
 
 def test_a_missing_folder_is_said_and_its_stakes_left_out(tmp_path):
     report = Planted(tmp_path, machines=2).check(given=[1])
-    assert report.holds
+    assert report.keeps_promises and not report.holds
     assert report.series["stakes"].tolist() == [20] * 8
     assert "No folder was given for machine 0. Its 20 stakes" in report.text()
     assert "All five" not in report.text()

@@ -1,5 +1,6 @@
 """A record with gaps never passes as whole."""
 
+import json
 import shutil
 
 import pytest
@@ -9,7 +10,7 @@ from icestake.record.journal import recover
 from icestake.record.machines import USAGE_FILE
 from icestake.record.parts import close_lists
 from icestake.record.writer import RecordWriter
-from tests.record.planted import Planted, breaches, disc, only
+from tests.record.planted import Planted, breaches, disc, fault, only
 from tests.record.test_check import run_check
 
 
@@ -117,3 +118,28 @@ def test_a_sim_in_progress_is_judged_as_far_as_all_its_workers_have_written(tmp_
 def test_a_record_with_readings_and_no_acknowledgements_is_not_whole(tmp_path):
     planted = Planted(tmp_path).reading(1, 2, 90, [1, 2], wait_s=None)
     assert planted.check().text().endswith("Partly unchecked: durable.")
+
+
+@pytest.mark.parametrize(("skips_s", "holds"), [([[240, 540]], True), ([[600, 900]], False), ([[120, 420]], False)])
+def test_rounds_that_a_host_skipped_excuse_no_gap_at_another_time(tmp_path, skips_s, holds):
+    run = Planted(tmp_path, rounds=20, health={"skipped_rounds": 5, "skips_s": skips_s})
+    assert run.check(without(range(5, 10), range(40))).holds == holds
+
+
+def test_check_does_not_pass_a_record_that_lacks_a_machines_folder(tmp_path):
+    runs = Planted(tmp_path, machines=2).write()
+    assert run_check(*runs).exit_code == 0
+    result = run_check(runs[0])
+    assert (result.exit_code, "Cannot judge: 20 stakes are in none" in result.output) == (2, True)
+
+
+@pytest.mark.parametrize("told", ["nothing", "a declared crash", "a host's boot"])
+def test_a_sleep_that_a_real_crash_ended_excuses_no_gap(tmp_path, told):
+    declared = [fault("crash", 10, 1, [0])] * (told == "a declared crash")
+    (run,) = Planted(tmp_path, rounds=30, declared=declared).write(without(range(5, 31), [0]))
+    with RecordWriter(run, "asleep") as writer:
+        writer.estimate(270.0, "s0", disc(0), 3000.0)
+    if told == "a host's boot":
+        (run / "hosts" / "0-1.json").write_text(json.dumps({"host": 0, "hosts": 1, "first_s": 600}))
+    report = check_runs(run, tmp_path / "declared.toml", central=False)
+    assert ("silent" in report.promises["honest"].counts) == (told != "nothing")

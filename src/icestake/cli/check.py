@@ -16,7 +16,7 @@ def command(runs: tuple[Path, ...], as_json: bool, faults: Path | None) -> None:
     """Judge a run's five promises and print its measures.
 
     Give the folders of all machines of one run together. Exits 0 if no promise is broken and no handheld is unsafe,
-    1 otherwise, and 2 if the record is damaged, lacks a part or holds no round, or lacks traffic that a verdict needs.
+    1 otherwise, and 2 if the record is damaged, holds no round, or lacks a part, a folder or traffic that it needs.
     The last rows of a killed host, which are in its journal, are saved as Parquet if its folder is writable.
     """
     from icestake import api

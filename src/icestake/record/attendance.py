@@ -4,7 +4,7 @@ from functools import cached_property
 
 import numpy as np
 
-from icestake.record.machines import Life
+from icestake.record.machines import UNKNOWN, Life
 from icestake.record.run import DOWN, Run
 from icestake.record.verdict import Verdict
 
@@ -123,13 +123,16 @@ class Attendance:
 
 
 def _unreported(run: Run, gaps: np.ndarray, life: Life) -> np.ndarray:
-    """The absences in one life, of the stakes that have more than it skipped, unless its lost wakes cover the rest."""
+    """The absences in one life, of the stakes that have more than its skips, unless its lost wakes cover the rest."""
     first, stop = run.rounds_begun(life.first_s), run.rounds_by(min(life.counted_s, run.rounds * run.round_s))
     gaps = np.array([gaps[0], np.maximum(gaps[1], first), np.minimum(gaps[2], stop)])
     gaps = gaps[:, gaps[1] < gaps[2]]
     # A skip may take part of one more round.
     skipped = life.skipped_rounds + np.minimum(np.bincount(gaps[0]), life.skipped_rounds)
-    excess = np.maximum(np.bincount(gaps[0], gaps[2] - gaps[1]) - skipped, 0)
+    spans = [(0, run.rounds_by(from_s), run.rounds_by(to_s) + 1) for from_s, to_s in life.skips_s]  # and the next step
+    skips = Gaps(run.rounds, [np.array(spans, np.int64).reshape(-1, 3).T.clip(max=run.rounds)])
+    in_skips = np.bincount(gaps[0], skips.count(0 * gaps[0], gaps[1], gaps[2]))
+    excess = np.bincount(gaps[0], gaps[2] - gaps[1]) - np.minimum(in_skips, skipped)
     return gaps[:, (excess[gaps[0]] > 0) & (excess.sum() > life.lost_wakes)]
 
 
@@ -140,6 +143,14 @@ def check_attendance(run: Run, attendance: Attendance, verdict: Verdict) -> None
         rounds = silent.count(silent.stake[gap], 0, run.rounds)
         message = f"has no estimate in {rounds:,} rounds in which it should have been running"
         verdict.name("silent", silent.first[gap] + 1, run.ids[silent.stake[gap]], message)
+    is_lacking = run.machines.of_stake == UNKNOWN
+    for incident in run.incidents:
+        if incident.declared and incident.fault.kind == "crash":
+            is_lacking[incident.stakes] &= not (incident.loses_disk or incident.fault.duration_s is None)
+    if is_lacking.any():
+        verdict.unjudged.append(
+            f"{is_lacking.sum():,} stakes are in none of these folders; give their machine's, or declare its loss"
+        )
     verdict.figures["stake_rounds_not_run"] = count = attendance.excused_total
     if count:
         stakes, rounds = np.append(absent.stake, silent.stake), np.append(absent.first, silent.stop)

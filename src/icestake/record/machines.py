@@ -42,6 +42,7 @@ class Life(NamedTuple):
     lost_wakes: int  # of single stakes that were slow or died
     is_short_of_copies: bool = False  # it reached too few machines or racks, at its newest report
     generation: int = 0  # of the roster's change that gave its machine the place
+    skips_s: Sequence[Sequence[float]] = ()  # the spans in which its skipped rounds lie
 
 
 class Site(NamedTuple):
@@ -165,4 +166,5 @@ def _life(report: dict[str, Any], end_s: float) -> Life:
         lost_wakes,
         is_short,
         report.get("generation", 0),
+        report.get("skips_s", [(0.0, end_s)]),
     )

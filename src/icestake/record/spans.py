@@ -11,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from icestake.cores import forked_map
+from icestake.record.attendance import DECLARED_SLACK_ROUNDS
 from icestake.record.estimates import Estimates
 from icestake.record.promises.budget import Sent, sent_in, wakes_of
 from icestake.record.promises.honest import check_form
@@ -124,11 +125,14 @@ def _read(run: Run, rounds: range, newest: Estimates, flags: np.ndarray) -> Span
 
 
 def _crashed_asleep(run: Run, woke_s: np.ndarray, by_s: float) -> np.ndarray:
-    """By stake, whether a crash has ended the sleep that began then. A declared one's time is too rough to tell."""
+    """By stake, whether a crash or its host's boot has ended the sleep that began then."""
     has_crashed, since_s = np.zeros(len(woke_s), bool), by_s - longest_sleep_s(run.round_s)
     for _, fault, struck, declared in run.incidents:
-        if since_s <= fault.start_s < by_s and fault.acts_as == "crash" and not declared:
-            has_crashed[struck] |= woke_s[struck] <= fault.start_s
+        if since_s <= fault.start_s < by_s and fault.acts_as == "crash":
+            has_crashed[struck] |= woke_s[struck] <= fault.start_s - declared * DECLARED_SLACK_ROUNDS * run.round_s
+    for life in run.machines.lives:
+        if since_s <= life.first_s < by_s <= life.last_s:
+            has_crashed |= (run.machines.of_stake == life.host) & (woke_s < life.first_s)
     return has_crashed
 
 

@@ -40,6 +40,7 @@ def stalling_steps(rng, counts):
         while (now_s := min(now_s + 1, until_s)) < until_s:
             if not is_frozen:
                 pace.observe(now_s)
+    counts["skips_s"] = [[step_start_s(step, ROUND_S) for step in span] for span in pace.skips]
 
 
 def wakes(rng, counts, sleep):

@@ -54,7 +54,7 @@ class Health:
         self._started_s = time.monotonic() + wait_s
         self._cpu_before_s = sum(map(system.cpu_s, self.pids))
 
-    def write(self, first_s: float, last_s: float, worst_lag_s: float) -> None:
+    def write(self, first_s: float, last_s: float, worst_lag_s: float, skips_s: Sequence[list[float]] = ()) -> None:
         """The file is written in the background, since measuring memory takes tens of milliseconds."""
         counts = self.counts.copy()
         for emulator_counts, _ in self.reports.values():
@@ -70,6 +70,7 @@ class Health:
             "speedup": self._share.speedup,
             "first_s": first_s,
             "last_s": last_s,
+            "skips_s": skips_s,
             "wall_s": round(max(time.monotonic() - self._started_s, 0), 3),
             "worst_lag_wall_s": round(worst_lag_s, 3),
             "cpu_s": round(sum(usage.cpu_s for usage in usages) + engine_cpu_s, 3),

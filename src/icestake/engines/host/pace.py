@@ -15,6 +15,7 @@ _TRIAL_ROUNDS = 5  # one that lags more than the first, and gains nothing in thi
 _TIMED_ROUNDS = 3
 _LEAST_FREEZE_S = 0.5
 _LEAST_GAIN = 0.25  # the time lost in loading must be made up at this many steps a step
+_MOST_SKIPS = 1000  # that are timed one by one; the oldest are joined
 
 
 class Pace:
@@ -38,6 +39,7 @@ class Pace:
         self._begun_s: deque[float] = deque(maxlen=_TIMED_ROUNDS + 1)  # when each of the last rounds that it ran began
         self.next_step = 0
         self.worst_lag_s = 0.0
+        self.skips: list[tuple[int, int]] = []  # from which step to which
 
     def postpone(self, now_s: float) -> None:
         """The host has no place in the run yet, so another machine may run its steps until now."""
@@ -116,6 +118,9 @@ class Pace:
             return False
         landing = min(self.next_step + skipped, self._steps)
         self._counts["skipped_rounds"] += max(landing // SLOTS - self.next_step // SLOTS, 1)
+        self.skips.append((self.next_step, landing))
+        if len(self.skips) > _MOST_SKIPS:
+            self.skips[:2] = [(self.skips[0][0], self.skips[1][1])]
         self.next_step = landing
         return True
 

@@ -305,7 +305,8 @@ class Supervisor:
         if self._network and not self._network.is_fenced:
             self.health.address = self._network.hosts[self._share.index]
             self.health.generation = self._network.roster.next_generation(self._share.index) - 1
-        first_s, last_s = (
-            step_start_s(s, self._share.scenario.round_s) for s in (self._first_step, self._pace.next_step)
+        (first_s, last_s), *skips_s = (
+            [step_start_s(step, self._share.scenario.round_s) for step in span]
+            for span in [(self._first_step, self._pace.next_step), *self._pace.skips]
         )
-        self.health.write(first_s, last_s, self._pace.worst_lag_s)
+        self.health.write(first_s, last_s, self._pace.worst_lag_s, skips_s)
