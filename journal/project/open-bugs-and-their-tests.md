@@ -58,7 +58,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K128 | a log's row under two ids | none | |
 | K122 | `plan` is too hopeful | `foresees_its_stakes_own_share` | |
 | K115 | `plan`'s batteries | `battery_depend_on_the_layout` | |
-| K127 | `plan` guesses | `two_unlabelled_polygons` | a mistyped position |
+| K127's rest | a mistyped position | none | |
 | K33, K133 | no secret, or a stolen one | `without_a_secret_is_refused`, `though_its_only_beacon_lies`, `is_not_taken_a_day_later` | receipts on air |
 | K35, K136 | unauthenticated ranging | none | |
 | K29 | a season's storm | none | |

@@ -42,13 +42,6 @@ def test_plans_days_of_battery_depend_on_the_layout(tmp_path, request):
     assert sparse != crowd
 
 
-def test_plan_asks_which_of_two_unlabelled_polygons_is_ice(tmp_path, request):
-    result = planned(tmp_path, 40, [ICE, shapely.box(8.004, 46.5, 8.005, 46.502)])
-    assert result.exit_code in (0, 2), result.output
-    expect_failure(request, "polygons that no attribute tells apart are all taken for ice")
-    assert result.exit_code == 2
-
-
 def test_no_stake_that_was_never_heard_stands_on_clear_ground_in_an_uneven_layout(request):
     rng = np.random.default_rng(2)
     xy = rng.uniform(0, 900, (600, 2))

@@ -6,6 +6,7 @@ import pytest
 import shapely
 from pyproj import Transformer
 
+import icestake
 from icestake.errors import UserError
 from icestake.field.plan import read_outline
 
@@ -220,3 +221,17 @@ def test_two_outlines_of_one_glacier_are_refused(tmp_path):
 def test_a_glaciers_name_does_not_show_what_its_neighbour_is(tmp_path):
     with pytest.raises(UserError, match="--ice all"):
         cover(tmp_path / "a.geojson", (ICE, {"name": "Fee Glacier"}), (BESIDE, {"name": ""}))
+
+
+def test_plan_asks_which_of_two_unlabelled_polygons_is_ice(tmp_path):
+    pieces = [shapely.box(8.0, 46.5, 8.004, 46.502), shapely.box(8.004, 46.5, 8.005, 46.502)]
+    path = save(tmp_path / "a.geojson", pieces, "EPSG:4326")
+    with pytest.raises(UserError, match="nothing shows that features 1 and 2 are both ice"):
+        icestake.plan(path, stakes=40, gps=6)
+    assert icestake.plan(path, stakes=40, gps=6, ice="all").outline.ice.equals(read_outline(path).ice)
+
+
+def test_a_long_side_that_is_straight_in_degrees_stays_on_its_parallel(tmp_path):
+    outline = read_outline(save(tmp_path / "a.geojson", [shapely.box(14.5, 78, 15.5, 78.05)], "EPSG:4326"))
+    middle = Transformer.from_crs(4326, outline.crs, always_xy=True).transform(15, 78)
+    assert outline.ice.boundary.distance(shapely.Point(middle)) < 0.5

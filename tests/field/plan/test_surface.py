@@ -227,3 +227,10 @@ def test_netcdf_axes_that_gdal_would_misread_are_refused(tmp_path, order, skippe
         file.createVariable("z", "f", tuple(order))[:] = 900
     with pytest.raises(UserError, match=cause):
         elevation_m(tmp_path / "z.nc", OUTLINE, XY)
+
+
+def test_bands_that_are_named_eastward_and_northward_do_not_follow_the_grid(tmp_path):
+    names = tuple(f"land_ice_surface_{way}ward_velocity" for way in ("east", "north"))
+    polar = stating(raster(tmp_path / "a.tif", "EPSG:3413", lambda *_: 30, lambda *_: 40), descriptions=names)
+    in_degrees = raster(tmp_path / "b.tif", "EPSG:4326", lambda *_: 30, lambda *_: 40)
+    assert np.allclose(*(velocity([each], OUTLINE, XY, days=1)[0] for each in (polar, in_degrees)), atol=0.05)

@@ -13,14 +13,12 @@ from icestake.errors import UserError
 from icestake.field.gis.archives import vector_files
 from icestake.field.gis.coordinates import Box, require_crs
 from icestake.field.gis.enclosure import Outline, barred_by, barred_together, outlines_of
+from icestake.field.gis.sides import SIDE_M, moved_line
 from icestake.field.gis.vectors import VectorLayer, read_layers, refuse_unread_attributes
 from icestake.field.gis.written import HAS_RADIUS
 from icestake.field.ground import Hazard
-from icestake.field.shapes import densified
 from icestake.world.datum import Move, between, from_degrees
 
-_SIDE_DEGREES, _SIDE_M = 0.01, 1000.0  # a side that is straight in the file's CRS is curved in the survey's
-_MOST_PIECES = 100_000
 _FAR_M = 50_000.0  # a corner this far off, which some slip would put in the survey, is taken for that slip
 _OF_RADIUS = re.compile("radius|diameter|proximity", re.IGNORECASE)
 
@@ -104,28 +102,15 @@ def _outlines(layer: VectorLayer, crs: str | None, box: Box) -> Iterator[list[Ou
     for shape, own in zip(shapes, np.split(placed, np.searchsorted(owner, np.arange(1, len(shapes)))), strict=True):
         if not len(own):
             continue
-        if _outside_m(own, box).min() > 2 * np.ptp(own, axis=0).max() + _SIDE_M:
+        if _outside_m(own, box).min() > 2 * np.ptp(own, axis=0).max() + SIDE_M:
             yield []
             continue
         outlines = outlines_of(shape)
         if move:
             outlines = [
-                each._replace(rings=[_moved(ring, move, in_degrees) for ring in each.rings]) for each in outlines
+                each._replace(rings=[moved_line(ring, move, in_degrees) for ring in each.rings]) for each in outlines
             ]
         yield outlines
-
-
-def _moved(corners: np.ndarray, move: Move, in_degrees: bool) -> np.ndarray:
-    """A side goes the short way round the Earth, unless the shape would then have no width, as a polar cap's box."""
-    if in_degrees and np.mod(corners[:, 0] - corners[0, 0], 360).any():
-        corners = np.column_stack([np.unwrap(corners[:, 0], period=360), corners[:, 1]])
-    if len(corners) > 1:
-        line = shapely.LineString(corners)
-        side = max(_SIDE_DEGREES if in_degrees else _SIDE_M, line.length / _MOST_PIECES)
-        corners = shapely.get_coordinates(densified(np.array([line]), side))
-    if in_degrees:
-        corners[:, 0] = (corners[:, 0] + 180) % 360 - 180
-    return np.column_stack(move(*corners.T))
 
 
 def _refuse_circles(layer: VectorLayer) -> None:

@@ -15,6 +15,7 @@ from pyproj import CRS, Transformer
 
 from icestake.errors import UserError
 from icestake.field.gis.archives import vector_files
+from icestake.field.gis.sides import moved_polygon
 from icestake.field.gis.vectors import read_layers, refuse_unread_attributes
 from icestake.field.shapes import polygons_of
 from icestake.world.datum import between
@@ -72,12 +73,13 @@ class _Layer(NamedTuple):
         return [field for name, field in self.fields.items() if _OF_KIND.fullmatch(name)]
 
 
-def read_outline(path: Path | str, crs: str | None = None, choice: Sequence[str] = ()) -> Outline:
+def read_outline(path: Path | str, crs: str | None = None, choice: Sequence[str] | None = None) -> Outline:
     """All the ice in the file, as one shape. `crs` stands in for the CRS that the file states.
 
-    `choice` says which features are ice, each as ATTRIBUTE=VALUE, or is `all`.
+    `choice` says which features are ice, each as ATTRIBUTE=VALUE, or is `all`. If it is empty, the file must say.
+    If it is None, as for a scenario's own outline, features that no attribute tells apart are all ice.
     """
-    polygons, kinds, features, stated = _read_polygons(path, choice)
+    polygons, kinds, features, stated = _read_polygons(path, choice or ())
     if not (name := crs or stated):
         raise UserError(f"{path}: the file states no coordinate system; name it with --crs, such as --crs EPSG:32632")
     try:
@@ -91,15 +93,22 @@ def read_outline(path: Path | str, crs: str | None = None, choice: Sequence[str]
     middle = (float(np.degrees(np.angle(np.exp(1j * np.radians(lon)).mean()))), float(lat.mean()))
     target = source if _true_to_scale(source, corners.mean(axis=0)) else CRS(utm_zone(*middle))
     there = Transformer.from_crs(4326, target, always_xy=True).transform(*middle)
-    polygons = shapely.transform(polygons, between(source, target, (*there, *there), path)[0], interleaved=False)
-    x0, y0, x1, y1 = shapely.total_bounds(polygons)
+    move = between(source, target, (*there, *there), path)[0]
+    x0, y0, x1, y1 = shapely.total_bounds(shapely.transform(polygons, move, interleaved=False))
     if not max(x1 - x0, y1 - y0) <= MAX_EXTENT_M:
         raise UserError(
             f"{path}: read as {source.name}, the outline spans more than {MAX_EXTENT_M / 1000:.0f} km; "
             "keep one glacier in the file, or name the right system with --crs"
         )
-    mended = np.array([_mended(each, kind == "rock") for each, kind in zip(polygons, kinds, strict=True)], object)
-    return Outline(_ice(path, mended, kinds, features, ALL in choice), target, source)
+    moved = (moved_polygon(each, move, source.is_geographic) for each in polygons)
+    mended = np.array([_mended(each, kind == "rock") for each, kind in zip(moved, kinds, strict=True)], object)
+    ice = _ice(path, mended, kinds, features, ALL in (choice or ()))
+    if choice is not None and len(unmarked := np.unique(features[kinds == "unmarked"])) > 1:
+        first, second = unmarked[:2] + 1
+        raise UserError(
+            f"{path}: nothing shows that features {first} and {second} are both ice; give each a type. {_CHOOSE}"
+        )
+    return Outline(ice, target, source)
 
 
 def _mended(polygon: shapely.Geometry, is_rock: bool) -> shapely.Geometry:
@@ -155,7 +164,7 @@ def _refuse_rock_without_area(path: Path | str, layer: _Layer, is_outline: bool)
 
 
 def _kinds(path: Path | str, layer: _Layer, choice: Sequence[str]) -> list[str]:
-    """For each feature: ice, rock, debris, unmarked, aside, or the words that put it in doubt, in quotes.
+    """For each feature: ice, rock, debris, listed in an inventory, unmarked, aside, or words of doubt in quotes.
 
     One that is set aside neither adds ice nor takes any away.
     """
@@ -183,6 +192,8 @@ def _kinds(path: Path | str, layer: _Layer, choice: Sequence[str]) -> list[str]:
             labels |= {name: cell for name, cell in cells.items() if _is_label(name, cell)}
         if doubts := [word.replace("_", " ") for word in hints] or [f"{key} = {cell}" for key, cell in labels.items()]:
             kinds[row] = repr(", ".join(doubts[:3]))
+        elif kinds[row] == "unmarked" and any(map(_INVENTORY_ID.fullmatch, words[row])):
+            kinds[row] = "listed"
     return kinds
 
 
@@ -229,7 +240,7 @@ def _ice(
             raise UserError(
                 f"{path}: feature {features[row] + 1} lies in a hole of another, so it may not be ice. {_SAY_WHICH}"
             )
-    if len(doubted := ice[~np.isin(kinds[ice], ("ice", "unmarked"))]):
+    if len(doubted := ice[~np.isin(kinds[ice], ("ice", "listed", "unmarked"))]):
         row = doubted[shapely.area(polygons[doubted]).argmin()]
         raise UserError(
             f"{path}: feature {features[row] + 1} is called {kinds[row]}, so it may not be ice. {_SAY_WHICH}; {_CHOOSE}"

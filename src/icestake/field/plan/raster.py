@@ -95,7 +95,7 @@ def read_raster(
             ]
             height_unit = crs.axis_info[2].unit_name if len(crs.axis_info) > 2 and columns == ("z",) else ""
             units = [band.unit or height_unit for band in bands]
-            true_north = bool(re.search("(east|north)ward", bands[0].tag("standard_name")))
+            true_north = bool(re.search("(east|north)ward", bands[0].tag("standard_name") or bands[0].name.lower()))
     except rasterio.errors.RasterioError as error:
         raise UserError(f"{file}: cannot be read as a raster, and is not named .csv ({error})") from error
     if not all(np.array_equal(other[:2], cells[0][:2]) for other in cells):
