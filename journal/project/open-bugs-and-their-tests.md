@@ -62,7 +62,6 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K33, K133 | no secret, or a stolen one | `without_a_secret_is_refused`, `though_its_only_beacon_lies`, `is_not_taken_a_day_later` | receipts on air |
 | K35, K136 | unauthenticated ranging | none | |
 | K29 | a season's storm | none | |
-| load-5 | paused clients | `leave_their_replies_unread` | |
 | K129 | copies are never pruned | `stood_in_during_a_partition` | |
 | K130 | a full disk | `full_for_five_minutes` | the temporary folder |
 | K131 | `check`'s memory | none | |
@@ -175,6 +174,5 @@ An independent tester (a model) replayed all 90 on commit 8da9378b. These did no
 
 - A stake that is moved while off and cannot range: `test_a_replanted_stake_that_cannot_range_is_not_on_clear_ground`.
 - known-202: `plan` prints its bound, but stakes do not widen when receivers outrun it. No test.
-- load-5: a reply socket for each client needs a new control protocol, since clients connect to the host's one socket.
 - A dead stake's bar spreads after a restart of all, from 6 ha of clear ground to 0.9. Its witnesses seem to forget its place. No test.
 - `Lookout.bar_newcomer` takes a restarted peer for a new stake, and bars its ring for nothing. No test.

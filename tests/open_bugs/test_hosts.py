@@ -2,22 +2,15 @@
 
 import errno
 import math
-import select
-import socket
-from contextlib import ExitStack, closing, suppress
+from contextlib import suppress
 from types import SimpleNamespace
 
 from benchmarks.cluster.run import simulation
 from benchmarks.cluster.wire import Cut
 from icestake.engines.host import disk_full
-from icestake.engines.host.channel import Loop
-from icestake.engines.host.control.server import ControlServer
-from icestake.engines.host.share import Share
 from icestake.stake.ports import Reading
 from tests.engines.host.idempotency.test_quorum import World
-from tests.engines.host.support import line
 from tests.open_bugs.marks import expect_failure
-from tests.world.support import make
 
 
 def test_the_copies_that_stood_in_during_a_partition_are_dropped_after_it(request):
@@ -76,22 +69,3 @@ def test_hosts_that_are_cut_off_together_acknowledge_nothing_that_they_alone_hol
     assert released[0] == 1
     expect_failure(request, "ranging carries on through a cut, so losing those hosts takes acknowledged readings")
     assert released[1] == 1
-
-
-def test_a_client_is_answered_while_others_leave_their_replies_unread(tmp_path, request):
-    share = Share(make(tmp_path, line(2)), tmp_path)
-    with closing(Loop()) as loop, ExitStack() as stack:
-        desk = stack.enter_context(closing(ControlServer(share, loop, None, SimpleNamespace(), tmp_path, print)))
-
-        def is_answered():
-            client = stack.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
-            client.bind("")
-            for _ in range(3):
-                desk._reply_here(client.getsockname(), {"waiting": "." * 20_000})  # to fill a buffer of any usual size
-            (replies := select.poll()).register(client, select.POLLIN)
-            return bool(replies.poll(0))
-
-        answered = [is_answered() for _ in range(320)]
-    assert answered[0]
-    expect_failure(request, "all unread replies count against the buffer of the host's one socket")
-    assert answered[-1]

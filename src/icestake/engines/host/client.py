@@ -4,6 +4,7 @@ A running host names its Unix datagram socket in RUN/control.json. The socket is
 path and holds nothing that cannot be copied; the token in that file, which only its owner can read, grants access.
 A request is one JSON datagram and is safe to repeat. The reply is `done`, `refused`, or `waiting` with the reason
 if it knows one, and how long its rounds really take. After `waiting`, the host answers again as soon as it knows more.
+A reply repeats the request's random `call`, since it may come from another socket of the host.
 """
 
 import json
@@ -105,7 +106,8 @@ def _call(run: Path, request: Message, timeout_s: float | None, patience: tuple[
         ):
             time.sleep(_REPEAT_S[0])
         raise (unsettled if _may_return(run) else UserError)(_not_running(run))
-    datagram = json.dumps(request | {"token": control["token"], "call": os.urandom(8).hex()}).encode()
+    host, call = f"\0{control['socket']}".encode(), os.urandom(8).hex()
+    datagram = json.dumps(request | {"token": control["token"], "call": call}).encode()
     if len(datagram) > DATAGRAM_BYTES:
         raise UserError("name fewer hosts at once" if "hosts" in request else "that stake id is too long to send")
     started_s = repeat_s = time.monotonic()
@@ -114,25 +116,27 @@ def _call(run: Path, request: Message, timeout_s: float | None, patience: tuple[
     was_sent = False  # then a stake may hold the reading, even if the run has since ended
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as end:
         end.bind("")
+        (replies := select.poll()).register(end, select.POLLIN)
         while True:
             now_s, until_s = time.monotonic(), started_s + limit_s
             try:
                 if repeat_s <= now_s < until_s:
                     repeat_s, pause_s = now_s + pause_s, min(2 * pause_s, _REPEAT_S[1])
-                    end.connect(f"\0{control['socket']}")
                     with suppress(BlockingIOError):  # a busy host's queue is full, and its replies must still be read
-                        end.send(datagram, socket.MSG_DONTWAIT)
+                        end.sendto(datagram, socket.MSG_DONTWAIT, host)
                         was_sent = True
-                if not select.select([end], [], [], max(min(repeat_s, until_s) - now_s, 0.0))[0]:
+                if not replies.poll(1000 * max(min(repeat_s, until_s) - now_s, 0.0)):
                     if now_s >= until_s:  # only now, since this process too may have been without a core
                         break
                     continue
-                reply = json.loads(end.recv(REPLY_BYTES))
+                text, sender = end.recvfrom(REPLY_BYTES)
             except ConnectionError:
                 raise (unsettled if was_sent or _may_return(run) else UserError)(
                     f"{miss}: {_not_running(run)}"
                 ) from None
-            if "done" in reply:
+            if sender != host and call.encode() not in text:  # any program can send to this socket
+                continue
+            if "done" in (reply := json.loads(text)):
                 return reply["done"]
             if "refused" in reply:
                 raise _REFUSALS.get(reply.get("exit_code"), UserError)(reply["refused"])

@@ -1,12 +1,17 @@
-from contextlib import closing
+import os
+import resource
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
 from types import SimpleNamespace
 
 import pytest
 
+from icestake.engines.host import client
 from icestake.engines.host.channel import Loop
 from icestake.engines.host.control.server import ControlServer, Request
 from icestake.engines.host.share import Share
-from icestake.errors import CollectFirstError
+from icestake.errors import CollectFirstError, UserError
 from tests.engines.host.support import line
 from tests.world.support import make
 
@@ -43,3 +48,24 @@ def test_a_copy_of_a_refused_call_is_refused_again_and_never_reaches_the_stake(t
             assert not sent and [reply["exit_code"] for reply in replies] == [3, 3]
             desk._admit("the next call", request, replies.append)
     assert sent
+
+
+@pytest.mark.parametrize("trouble", ["others leave their replies unread", "its program has over 1,024 files open"])
+def test_a_client_is_answered_though(tmp_path, trouble):
+    share, limits = Share(make(tmp_path, line(2)), tmp_path), resource.getrlimit(resource.RLIMIT_NOFILE)
+    with closing(Loop()) as loop, ExitStack() as stack, ThreadPoolExecutor(1) as pool:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (limits[1], limits[1]))
+        stack.callback(resource.setrlimit, resource.RLIMIT_NOFILE, limits)
+        desk = stack.enter_context(closing(ControlServer(share, loop, None, SimpleNamespace(), tmp_path, print)))
+        for _ in range(320 * ("unread" in trouble)):
+            paused = stack.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
+            paused.bind("")
+            for letters in (60_000, 1):  # to fill a buffer of any usual size
+                desk._reply_here(paused.getsockname(), "", {"waiting": "." * letters})
+        for _ in range(1024 * ("files" in trouble)):
+            stack.callback(os.close, os.open(os.devnull, os.O_RDONLY))
+        asking = pool.submit(client.ask, tmp_path, "nobody", 60.0)
+        while not asking.done():
+            loop.poll(0.01)
+    with pytest.raises(UserError, match="this run has no stake 'nobody'"):
+        asking.result()

@@ -213,7 +213,7 @@ class ControlServer:
             with suppress(ValueError, TypeError, KeyError, RecursionError, OverflowError):
                 message = json.loads(datagram)
                 if source and hmac.compare_digest(message["token"], self._token):
-                    reply = partial(self._reply_here, source)
+                    reply = partial(self._reply_here, source, message.get("call"))
                     caller = source, message.get("call")
                     try:
                         if message["verb"] == "collect":
@@ -314,9 +314,15 @@ class ControlServer:
     def _number(self, call: object) -> int:
         return int.from_bytes(hashlib.blake2b(ascii(call).encode(), key=self._salt, digest_size=8).digest())
 
-    def _reply_here(self, source: bytes, message: Message) -> None:
+    def _reply_here(self, source: bytes, call: object, message: Message) -> None:
+        """Unread replies fill their sender's buffer. If paused clients have done that, a new socket sends this one."""
+        datagram = json.dumps(self._paced(message) | {"call": call}).encode()
         with suppress(OSError):  # the client has gone, or will ask again
-            self._socket.sendto(json.dumps(self._paced(message)).encode(), source)
+            try:
+                self._socket.sendto(datagram, source)
+            except BlockingIOError:
+                with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK) as spare:
+                    spare.sendto(datagram, source)
 
     def _paced(self, message: Message) -> Message:
         """With the time that a round takes, on the slower of this host and the one that the message is from."""
