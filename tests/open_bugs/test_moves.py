@@ -9,14 +9,15 @@ from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
 
 
-def test_a_group_that_is_carried_off_with_most_of_its_receivers_closes(request):
+def test_a_group_that_is_carried_off_in_an_outage_with_most_of_its_receivers_closes(request):
     net = Net(grid(7), gps=("0,0", "0,6", "2,3", "3,0", "6,6")).run(45)
     group = {name for name in net.places if name < "4"}
     assert all(map(net.covered, group))
-    net.gps = {"6,6"}
+    net.gps = set()
+    net.run(30)
     for name in group:
         net.places[name] -= 400
-    expect_failure(request, "its inside has the inputs of an outage of GPS in which some neighbours die")
+    expect_failure(request, "it has the inputs of the part that stays when the rest is carried off")
     assert all(map(net.run(40).covered, group))
 
 

@@ -70,6 +70,16 @@ def test_receivers_that_are_carried_off_during_an_outage_do_not_keep_their_group
     assert all(map(net.is_open, RECEIVERS))
 
 
+def test_a_group_that_is_carried_off_with_most_of_its_receivers_closes():
+    net = Net(grid(7), gps=("0,0", "0,6", "2,3", "3,0", "6,6")).run(45)
+    group = {name for name in net.places if name < "4"}
+    assert all(map(net.covered, group))
+    net.gps = {"6,6"}
+    for name in group:
+        net.places[name] -= 400
+    assert all(map(net.run(40).covered, group))
+
+
 def test_a_peer_that_sends_nothing_but_answers_ranging_is_no_lost_link():
     """As when it is short of bytes. No anchor is heard either."""
     net = settled()

@@ -5,7 +5,7 @@ them. So its regions must hold both accounts. Only its rim has lost peers, so th
 belief is kept, and is published again with the first news.
 
 Word of the anchors is their news, or the calls of a quorum. Without it one lost link is enough. A rim of many links
-does not wait for calls that may be on their way.
+does not wait for calls that may be on their way, and only those of all anchors outweigh it.
 """
 
 import math
@@ -69,7 +69,7 @@ class IsolationMonitor:
         if word_s > self._word_s:
             self._is_cut_off, self._word_until_s = False, word_s + TOGETHER * absent_s
         self._heard_s, self._news_s, self._word_s = heard_s, news_s, word_s
-        is_at_rim = now_s - news_s >= NO_NEWS * absent_s and self._review_rim(absent_s)
+        is_at_rim = now_s - news_s >= NO_NEWS * absent_s and self._review_rim(now_s, absent_s)
         is_cut_off = self._review_cut_off(now_s - word_s - self.roll_call.delay_s, absent_s)
         self._say(bytes((self._cut | CUT_OFF * is_cut_off,)) + self.roll_call.record())
         return is_at_rim or is_cut_off or self._cut == CUT_LINKS
@@ -86,13 +86,13 @@ class IsolationMonitor:
             self._word_until_s = min(self._word_until_s + away_s, now_s + TOGETHER * absent_s)
         self._woke = neighbours.round, now_s
 
-    def _review_rim(self, absent_s: float) -> bool:
+    def _review_rim(self, now_s: float, absent_s: float) -> bool:
         """Counts the links that were lost as the news ended. Returns whether its own are too many for outages."""
         lost, kept = self._parted(self._news_s, self._news_until_s, absent_s)
         if len(lost) < max(LEAST_LOST, LOST_SHARE * len(lost + kept)) or not self._are_ranged(kept, lost):
             lost = []
         lost = [peer for peer in lost if peer.tries >= LEAST_TRIES]
-        if not self.roll_call.has_quorum:
+        if not self.roll_call.has_quorum or self.roll_call.misses_one(now_s):
             cut = max(self._cut, len(lost))
             self._cut = CUT_LINKS if cut + sum(self._told.values()) >= CUT_LINKS else cut
         return bool(lost)

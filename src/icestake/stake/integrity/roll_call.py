@@ -46,6 +46,12 @@ class RollCall:
             return 0.0
         return max(self._beacons.span_m / self._range_m - FREE_HOPS, 0.0) * HOP_SHARE * self._absent_s
 
+    def misses_one(self, now_s: float) -> bool:
+        """Whether some anchor has had time to call since the last news, and has not."""
+        hops = max(self._beacons.furthest_m / self._range_m - FREE_HOPS, 0.0)
+        due_s = self._news_s + (FIRST_CALL + CALL_SHARE + hops * HOP_SHARE) * self._absent_s
+        return now_s > due_s and not self._anchors() <= self._calls.keys()
+
     def record(self) -> bytes:
         return b"".join(_CALL.pack(name, number % 256) for name, (number, _) in self._calls.items())
 
