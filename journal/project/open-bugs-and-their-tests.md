@@ -42,7 +42,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K19 | a wrong receiver among few | `only_two_receivers_misleads_nobody` | three or four |
 | K20 | few links, all wrong | `regions_hold_in_a_district_whose_few_links` | a receiver's own links |
 | K21 | a traverse bends | none | |
-| K22 | a group that is carried off | `with_most_of_its_receivers_closes` | |
+| K22's rest | a group that is carried off in an outage | `in_an_outage_with_most_of_its_receivers` | |
 | K23 | late `moved` | `on_few_links_is_named` | |
 | K25, K118 | misdated readings | `all_stakes_restart_with_one_wrong_clock`, `test_clock_poll` | whole turns behind |
 | K26, K119 | a clock that is set back | `two_rounds_longer_than_the_downtime` | |
@@ -173,6 +173,5 @@ An independent tester (a model) replayed all 90 on commit 8da9378b. These did no
 ## Also open
 
 - A stake that is moved while off and cannot range: `test_a_replanted_stake_that_cannot_range_is_not_on_clear_ground`.
-- known-202: `plan` prints its bound, but stakes do not widen when receivers outrun it. No test.
 - A dead stake's bar spreads after a restart of all, from 6 ha of clear ground to 0.9. Its witnesses seem to forget its place. No test.
 - `Lookout.bar_newcomer` takes a restarted peer for a new stake, and bars its ring for nothing. No test.

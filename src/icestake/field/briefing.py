@@ -25,6 +25,7 @@ CAUSES = {
     "overdue": "overdue at the office; check the gateway too",
     "full": "log full, and taking no readings",
     "moved": "moved",
+    "speed": "faster than the speed bound; raise that",
     "gps": "GPS fixes disagree",
     "ranging": "ranges disagree",
     "nearly_full": "log nearly full",
@@ -143,7 +144,7 @@ def _causes(moment: Moment, ground: Ground) -> dict[str, np.ndarray]:
     row_of, alarms = {name: row for row, name in enumerate(stakes.names)}, standing_alarms(survey.record, moment.t_s)
     is_reported = reported_lost(stakes, alarms, survey.round_s, survey.range_m) if survey.news else moment.vanished
     rows["vanished"], rows["overdue"] = stakes.stake[is_reported], stakes.stake[moment.vanished & ~is_reported]
-    for kind in ("moved", "gps", "ranging", "clock"):
+    for kind in ("moved", "speed", "gps", "ranging", "clock"):
         about = {row_of[alarm.about] for alarm in alarms if alarm.kind == kind and alarm.about in row_of}
         rows[kind] = np.array(sorted(about), int)
     return rows

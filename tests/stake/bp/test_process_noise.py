@@ -19,10 +19,10 @@ def back_with(range_m: float, admitted_s: float = 0.0) -> tuple[Slip, SimpleName
     peer, table = SimpleNamespace(slot=0, admitted_s=0.0, readings=[]), np.zeros((MAX_PEERS, COLUMNS))
     table[0, RANGE] = 40.0
     slip = Slip(neighbours := SimpleNamespace(table=table, peers={1: peer}, round=1), MODEL)
-    slip.update(ROUND_S, 0.0)
-    slip.update(BACK_S - ROUND_S, 0.0)
+    slip.update(ROUND_S, 0.0, MODEL.bound_m_per_s)
+    slip.update(BACK_S - ROUND_S, 0.0, MODEL.bound_m_per_s)
     table[0, RANGE], table[0, CHECKED], peer.admitted_s = range_m, BACK_S, admitted_s
-    slip.update(BACK_S, BACK_S)
+    slip.update(BACK_S, BACK_S, MODEL.bound_m_per_s)
     return slip, neighbours
 
 
@@ -40,7 +40,7 @@ def test_the_doubt_after_a_slip_lasts_for_as_long_as_the_image_shows_it(has_foll
     (slip, neighbours), image = back_with(45.0), Gaussian(5 + 0j, 1.0, 0j)
     for rounds in range(1, 200):
         neighbours.round += 1
-        slip.update(now_s := BACK_S + rounds * ROUND_S, now_s)
+        slip.update(now_s := BACK_S + rounds * ROUND_S, now_s, MODEL.bound_m_per_s)
         slip.unmended_m2(5.0 * has_followed, image)
     doubt_m = slip.unmended_m2(0j, image) ** 0.5  # if the mesh had followed, it is now the image that errs
     assert doubt_m < 0.1 if has_followed else doubt_m > 1.9

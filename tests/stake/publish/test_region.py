@@ -19,7 +19,14 @@ LARGE = model_of(SHEET, (-9e4, -9e4, 9e4, 9e4), 60.0)
 
 def publisher(modes, model=MODEL, mirrored=False, behind_neck=False, fixed_s=math.inf):
     belief = SimpleNamespace(modes=modes, mirrored=mirrored, confirmed=not mirrored, reseated=0, lobes=[])
-    beacons = SimpleNamespace(news_s=math.inf, fixed_s=fixed_s, held={}, track_m2=math.inf, disc=lambda now_s: None)
+    beacons = SimpleNamespace(
+        bound_m_per_s=model.bound_m_per_s,
+        news_s=math.inf,
+        fixed_s=fixed_s,
+        held={},
+        track_m2=math.inf,
+        disc=lambda now_s: None,
+    )
     beacons.table = np.full((MAX_BEACONS, 10), math.inf)
     station = SimpleNamespace(unchecked=False)
     anchors = SimpleNamespace(beacons=beacons, station=station, behind_neck=behind_neck, own_fix=None, receiver=None)

@@ -179,7 +179,7 @@ class Anchors:
 
     def _take_own_fix(self, slot: int, now_s: float) -> None:
         model, beacons = self._model, self.beacons
-        position, carried_m = fix_at(beacons.table[slot], now_s, model.bound_m_per_s)
+        position, carried_m = fix_at(beacons.table[slot], now_s, self.beacons.bound_m_per_s)
         self.clouds[0] = beacons.clouds[slot, FIX_ERROR] + carried_m * self.own_draws
         self.clouds[0, 0] = position
         self.clouds[SEED] = self.clouds[0]
@@ -199,7 +199,7 @@ class Anchors:
             away_m = max(min(abs(cloud[0] - fix) for fix in fixes) for cloud in self.clouds)
             self.images = [Gaussian(complex(cloud[0]), max(road_m, away_m) ** 2, 0j) for cloud in self.clouds[:SEED]]
             return
-        known, ice = (self.beacons.table, self.baselines.own), (now_s, model.bound_m_per_s, model.range_m)
+        known, ice = (self.beacons.table, self.baselines.own), (now_s, self.beacons.bound_m_per_s, model.range_m)
         if len(hands_left(log_odds)) > 1:
             for sign, cloud in zip((-1, 1), self.clouds[:SEED], strict=True):
                 image = self._along_arc(as_gaussian(cloud))
@@ -219,7 +219,7 @@ class Anchors:
         model, beacons = self._model, self.beacons
         baselines = over_weak_joints(self.baselines.returns.allowed_for(baselines), point, model.range_m)
         known = beacons.table, beacons.clouds, baselines, point, error
-        ice = now_s, self.speed_m_per_s, model.bound_m_per_s
+        ice = now_s, self.speed_m_per_s, self.beacons.bound_m_per_s
         return resect(*known, *ice, model.scale_sigma, model.range_m, self.frame.full, self.frame.narrow, out)
 
     def _locate(self, baselines: Floats, point: complex, now_s: float) -> Cloud | None:
@@ -241,5 +241,5 @@ class Anchors:
         patch, model = self.frame.patch, self._model
         return contradicted(
             *(self.beacons.table, self.baselines.own, patch.points[0] if patch else 0.0j, place.mean, place.major_m),
-            *(now_s, model.bound_m_per_s, model.range_m, self.count == 1),
+            *(now_s, self.beacons.bound_m_per_s, model.range_m, self.count == 1),
         )

@@ -152,7 +152,7 @@ class Baselines:
         slots = [each.slot for each in beacons.witnesses() if rows[each.slot, ROAD] < math.inf]
         rows = over_weak_joints(self.returns.allowed_for(rows)[slots], place, self._model.range_m)
         places = rows[:, PX] + 1j * rows[:, PY] - place
-        sheared_m = SHEAR * self._model.bound_m_per_s * (now_s - rows[:, SURVEYED]) * np.minimum(abs(places) / 500, 1)
+        sheared_m = SHEAR * beacons.bound_m_per_s * (now_s - rows[:, SURVEYED]) * np.minimum(abs(places) / 500, 1)
         unsure_m2 = sheared_m**2 + (self._frame.stretch.share * abs(places)) ** 2
         covariances = np.r_[v, rows[:, V] + unsure_m2], np.r_[b, rows[:, BX] + 1j * rows[:, BY]]
         return Fellows(slots, Figure(np.r_[0j, places], *covariances), v if patch else None)

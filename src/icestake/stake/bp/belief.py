@@ -86,7 +86,7 @@ class Belief:
     def update(self, now_s: float, new_images: bool) -> None:
         choice, self._now_s = self.choice, now_s
         self._datum.begin_round(now_s, bool(choice.modes))
-        self.errors.slip.update(now_s, self._anchors.beacons.news_s)
+        self.errors.slip.update(now_s, self._anchors.beacons.news_s, self._anchors.beacons.bound_m_per_s)
         self.errors.lag.look(now_s, choice.modes, self.errors.slip.m2)
         self._catch_up()
         choice.update(now_s, new_images)

@@ -53,15 +53,15 @@ class Datum:
     def correct(self, cloud: Cloud, shift: Cloud) -> Correction:
         """See `kriging.correct`."""
         beacons, model, now_s = self._anchors.beacons, self._model, self._now_s
-        spun = unseen_turn(beacons.table, now_s, self._seated_s, model.round_s, model.bound_m_per_s)
-        ice = now_s, model.bound_m_per_s, self._bent_m, spun
+        spun = unseen_turn(beacons.table, now_s, self._seated_s, model.round_s, beacons.bound_m_per_s)
+        ice = now_s, beacons.bound_m_per_s, self._bent_m, spun
         return Correction._make(correct(beacons.table, beacons.clouds, cloud, *ice, shift))
 
     def turn_back(self, place: complex) -> complex:
         """See `heading.turn_back`."""
         beacons, model, now_s = self._anchors.beacons, self._model, self._now_s
         since_s = now_s - STALE_ROUNDS * model.round_s - model.sheet.gps.interval_s
-        return turn_back(beacons.table, beacons.clouds, place, now_s, since_s, model.bound_m_per_s)
+        return turn_back(beacons.table, beacons.clouds, place, now_s, since_s, beacons.bound_m_per_s)
 
     def pull(self, age_rounds: int, width_m: float) -> float:
         """The least share by which a mode moves to the anchors' image in a round."""

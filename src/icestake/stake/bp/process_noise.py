@@ -91,7 +91,7 @@ class Slip:
     """
 
     def __init__(self, neighbours: Neighbours, model: Model) -> None:
-        self._table, self._bound_m_per_s = neighbours.table, model.bound_m_per_s
+        self._table = neighbours.table
         self._due_s = max(DUE_M / model.bound_m_per_s, DUE_ROUNDS * model.round_s)
         flood_s = min(FLOOD_ROUNDS * model.round_s, FLOOD_M / model.bound_m_per_s)
         self._cut_off_s = max(self._due_s, flood_s, LEAST_FLOOD_ROUNDS * model.round_s)
@@ -120,8 +120,8 @@ class Slip:
             if not self._former_m[peer.slot] and (old := [each for each in peer.readings if each.t_s <= self._off_s]):
                 self._former_m[peer.slot] = peer.flat_m + old[-1].range_m - peer.slant_m
 
-    def update(self, now_s: float, news_s: float) -> None:
-        """`news_s` is when it last heard from any anchor."""
+    def update(self, now_s: float, news_s: float, bound_m_per_s: float) -> None:
+        """`news_s` is when it last heard from any anchor. The bound is `Beacons.bound_m_per_s`."""
         newest_s, second_s = _newest_checks(self._table)
         if self._replayed and not _is_braced(self._neighbours, now_s - self._due_s, self._radio_m):
             second_s = min(second_s, _logged_s(self._table))
@@ -139,7 +139,7 @@ class Slip:
         self._recall_ranges(updated_s)
         self._rounds = min(self._rounds + waited, MEND_ROUNDS)
         left = 1.0 - (self._rounds / MEND_ROUNDS) ** 2
-        if (most_m := overdue_s * self._bound_m_per_s / BOUND_DEVIATIONS) > left * self._most_m:
+        if (most_m := overdue_s * bound_m_per_s / BOUND_DEVIATIONS) > left * self._most_m:
             self._most_m, self._rounds, left = most_m, 0, 1.0
         possible_m = BOUND_DEVIATIONS * self._most_m + min(self._most_m, DUE_M)  # it also moved before links fell due
         self.jolt_m = min(_jolt_m(self._table, self._former_m), possible_m) if left else 0.0

@@ -15,7 +15,7 @@ from icestake.stake.core import particles
 from icestake.stake.core.arrays import Points
 from icestake.stake.core.particles import CLOUD_BYTES, SIGMA_OF_CODE, new_clouds, sigma_code
 from icestake.stake.gnss.raim import FEW, SMALL_SURVEY_M, turn_share
-from icestake.stake.gnss.receiver import Track
+from icestake.stake.gnss.receiver import SPEED_PRIOR, Track
 from icestake.stake.gnss.selection import in_line, least_useful
 from icestake.stake.gnss.verdict import SOUND, VERDICT_OF_CODE, Verdict
 from icestake.stake.model import Model
@@ -26,6 +26,7 @@ MAX_BEACONS = 6
 STALE_ROUNDS = 50  # from this age on, a GPS stake counts as further away with every round
 EXPIRED_ROUNDS = 2**14  # a track is forgotten long before its 16-bit stamp could come round as new
 OVERDUE_SPEED = 0.45  # of the speed bound: the doubt about a receiver that has fallen silent while others are heard
+RAISED = 1.5  # speed bounds. A track whose speed has a greater deviation on air gives a raised bound in its place
 BREAK = 5.0  # standard deviations, beyond any move of the ice, at which a track does not continue the one before it
 EXCLUDED_RADII = 4.0  # of the survey: a wrong fix says nothing, though two that were swapped would vote for a mirror
 BARE, UNCHECKED_M = 3, 5.0  # so few fixes place a stake with none to spare: each has this doubt until it is checked
@@ -138,6 +139,7 @@ class Beacons:
         self.thorough = False  # few neighbours: nobody else can be counted on to pass things along
         self.speed_m_per_s = 0.0  # of the fastest GPS stake; noise overrates it, which is the safe side for a region
         self.sure_m_per_s = 0.0  # the same, less a standard deviation: noise should cost no traffic
+        self.bound_m_per_s = model.bound_m_per_s  # or more, while the fixes of a GPS stake disprove that
         self._speeds, self._sure_speeds = [0.0] * MAX_BEACONS, [0.0] * MAX_BEACONS
         self._is_small = model.box_radius_m < SMALL_SURVEY_M
         self._bare = (BARE, FEW) if self._is_small else (BARE,)
@@ -218,6 +220,10 @@ class Beacons:
     def doubted_m2(self, weights: Points) -> float:
         """The variance that the verdicts' doubts give a place which has the fixes with these weights, by slot."""
         return sum(abs(weights.item(each.slot) * each.verdict.doubt_m) ** 2 for each in self.held.values())
+
+    def raised_by(self, track: Track) -> float:
+        """See `Speedometer.raised_m_per_s`."""
+        return track.speed_sigma if track.speed_sigma > RAISED * self._model.bound_m_per_s else 0.0
 
     def live(self) -> list[Beacon]:
         """The GPS stakes that have not fallen silent while others are heard."""
@@ -344,10 +350,14 @@ class Beacons:
             path = min(path, beacon.path + round(stretched_m / self._path_unit_m))
         beacon.track, beacon.stamp, beacon.path, beacon.copies = data, stamp, path, 1
         if last:
-            jump_m = abs(position - last.position) - model.bound_m_per_s * abs(t_s - last.t_s)
+            jump_m = abs(position - last.position) - self.bound_m_per_s * abs(t_s - last.t_s)
             if jump_m > 0 or verdict != SOUND:
                 verdict = self._sequel(beacon, verdict, jump_m, noise_m)
         beacon.last, beacon.verdict, beacon.overdue, self.changed = track, verdict, False, True
+        if self.raised_by(track) or self.bound_m_per_s > model.bound_m_per_s:
+            raised = [self.raised_by(each.last) for each in self.held.values() if each.last]
+            self.bound_m_per_s = max(model.bound_m_per_s, *raised)
+            speed_sigma = min(speed_sigma, SPEED_PRIOR * model.bound_m_per_s)
         self.plain_m2[slot] = noise_m**2 + model.sheet.gps.bias_sigma_m**2
         noises_m = sorted([each.last.noise_m for each in self.held.values() if each.last])
         self.track_m2 = noises_m[len(noises_m) // 2] ** 2
@@ -619,6 +629,6 @@ class Beacons:
     def disc_around(self, beacon: Beacon, now_s: float) -> tuple[complex, float]:
         """No road is shorter than the straight line, but for a wild reading on it."""
         row = self.table[beacon.slot].tolist()
-        moved_m = 2 * self._model.bound_m_per_s * abs(now_s - row[TIME])
+        moved_m = 2 * self.bound_m_per_s * abs(now_s - row[TIME])
         road_m = 1.02 * row[PATH] + (self._model.range_m if row[PATH] else 0.0)
         return complex(row[X], row[Y]), road_m + 5 * math.sqrt(row[VARIANCE]) + moved_m + 3.0

@@ -8,6 +8,7 @@ import math
 from collections import deque
 
 from icestake.stake.gnss.receiver import Receiver, Track, slow_m2
+from icestake.stake.gnss.speedometer import Speedometer
 from icestake.stake.model import Model
 from icestake.stake.ports import Fix
 
@@ -39,7 +40,7 @@ class FixGate:
         self._repeats = 0
         alike = math.erf(GRID_M / math.sqrt(8.0) / max(model.sheet.gps.sigma_m, 0.01)) ** 2
         self._frozen_repeats = max(math.floor(math.log(FLUKE) / math.log(alike)), 1)
-        self._scatter = Scatter(model)
+        self._scatter, self.speedometer = Scatter(model), Speedometer(model)
 
     @property
     def frozen_at(self) -> complex | None:
@@ -75,7 +76,7 @@ class FixGate:
             return
         self._repeats, self._exposed = 0, None
         strayed_m = abs(complex(fix.x, fix.y) - model.centre) - model.box_radius_m
-        most_m = min(model.bound_m_per_s * now_s, model.room_m - model.box_radius_m)
+        most_m = min(self.speedometer.bound_m_per_s * now_s, model.room_m - model.box_radius_m)
         if not strayed_m <= most_m or not math.isfinite(misdated_s):
             self.faulty = True
             return
@@ -85,6 +86,8 @@ class FixGate:
             fix = fix._replace(t_s=t_s)
             taker = self._sort(fix, doubt_m**2 + self._scatter.excess_m2(fix))
             self._exposed, self._gap_s = taker if model.bound_m_per_s * gap_s > self._slight_m else None, gap_s
+            if taker is self.current:
+                self.speedometer.take(fix)
 
     def recall(self, former: Track) -> None:
         """Takes back the track from before a jump in an earlier life. Call it before the first fix."""
@@ -109,12 +112,14 @@ class FixGate:
     def _sort(self, fix: Fix, doubt_m2: float) -> Receiver:
         """Returns the track that took the fix."""
         tracks = [each for each in (self.current, self.former, self._rival) if each is not None]
+        for each in (*tracks, new := Receiver(self._model)):
+            each.allow(self.speedometer.bound_m_per_s)
         misses = {each: each.miss(fix, doubt_m2) for each in tracks}
         fitting = [each for each in tracks if misses[each] <= GATE]
         self.faulty |= bool(tracks) and min(misses.values()) > WILD
         # A lone fix has the widest gate, and an old track's widens. Neither may take fixes that fit the current one.
         nearest = min(fitting, key=lambda each: (each is self._rival, max(misses[each], 0.0)), default=None)
-        taker, self._rival = nearest or Receiver(self._model), None
+        taker, self._rival = nearest or new, None
         taker.take(fix, doubt_m2)
         if taker is self.former:
             self.current, self.former = taker, None

@@ -53,16 +53,27 @@ class Receiver:
     def __init__(self, model: Model) -> None:
         self._fix_variance = self._worst_variance = max(model.sheet.gps.sigma_m, 0.01) ** 2
         self._slow_m2, self._correlation_s = slow_m2(model), model.sheet.gps.correlation_s
-        self._speed_variance = (SPEED_PRIOR * model.bound_m_per_s) ** 2
-        self._wander = (WANDER * model.bound_m_per_s) ** 2 / (WANDER_ROUNDS * model.round_s)
-        self._bound_m_per_s, lag_s = model.bound_m_per_s, LAG * math.sqrt(self._fix_variance) / model.bound_m_per_s
-        self._unnoticed_s = min(UNNOTICED_FIXES * model.sheet.gps.interval_s, lag_s)
+        self._model = model
+        self._set_bound(model.bound_m_per_s)
         self.fixed_s = -math.inf
         self._position = self._velocity = self._slow = self._drift = 0.0j
         self._pp = self._pv = self._vv = self._pe = self._ve = self._ee = 0.0
         self.fixes = 0
         self.is_resumed = False  # its fixes continue the track of an earlier life
         self._first: list[Fix] = []  # all of this life's, while an earlier life's track may still turn up
+
+    def _set_bound(self, bound_m_per_s: float) -> None:
+        self._speed_variance = (SPEED_PRIOR * bound_m_per_s) ** 2
+        self._wander = (WANDER * bound_m_per_s) ** 2 / (WANDER_ROUNDS * self._model.round_s)
+        self._bound_m_per_s, lag_s = bound_m_per_s, LAG * math.sqrt(self._fix_variance) / bound_m_per_s
+        self._unnoticed_s = min(UNNOTICED_FIXES * self._model.sheet.gps.interval_s, lag_s)
+
+    def allow(self, bound_m_per_s: float) -> None:
+        """Takes another speed bound. What the stated one held back of the velocity must be learnt anew."""
+        if bound_m_per_s > self._bound_m_per_s == self._model.bound_m_per_s:
+            self._pp += (SPEED_PRIOR * bound_m_per_s * self._unnoticed_s) ** 2
+            self._vv += (SPEED_PRIOR * bound_m_per_s) ** 2
+        self._set_bound(bound_m_per_s)
 
     def take(self, fix: Fix, doubt_m2: float = 0.0) -> None:
         position, variance = complex(fix.x, fix.y), self._fix_variance + doubt_m2

@@ -31,6 +31,7 @@ class Station:
     def __init__(self, beacons: Beacons, model: Model) -> None:
         self._beacons, self._model, self._screen = beacons, model, FixGate(model)
         self._state = FaultState(self._screen, beacons, model)
+        self.speedometer = self._screen.speedometer
         self.fitted = False  # it has a receiver, sound or not
         self.tie_m2: float | None = None  # the doubt about its links, once other GPS stakes have checked them
         self.least_tie_m = 0.0  # an error in all its links, which every baseline to it inherits
@@ -158,6 +159,7 @@ class Station:
         self._woke_s = now_s
         if echo := self._beacons.own_echo:
             screen.recall_fix(echo.t_s)
+            self.speedometer.inherit(self._beacons.raised_by(echo))
             state.was_checked &= self._continues_saved(echo)
         for fix in fixes:
             screen.take(fix, since_s, now_s)
@@ -200,7 +202,8 @@ class Station:
             self._stamped, self._stamped_tie_m, self._announced, self._told = tick, tie_m, receiver, verdict
             track, self._told_s = receiver.track(receiver.fixed_s), receiver.fixed_s
             self._noise_m = track.noise_m
-            self._beacons.announce(track._replace(noise_m=math.hypot(track.noise_m, tie_m)), verdict)
+            sigma = self.speedometer.raised_m_per_s or min(track.speed_sigma, model.bound_m_per_s)  # see `raised_by`
+            self._beacons.announce(track._replace(noise_m=math.hypot(track.noise_m, tie_m), speed_sigma=sigma), verdict)
 
     def _tie_m(self, fellows: Fellows) -> float:
         """How loosely its links tie a GPS stake to its peers. To everyone else that is an error in its fix."""

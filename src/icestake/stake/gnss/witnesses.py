@@ -89,13 +89,13 @@ class Witnesses(NamedTuple):
 
         `links_m2` is what its own links leave, if they are clear. A blocked one would be a second fault.
         """
-        beacons, model, now_s, tilted_m = self
+        beacons, _, now_s, tilted_m = self
         table, own = beacons.table, beacons.held.get(beacons.own_tag)
         others = [each.slot for each in beacons.trusted() if 0.0 < table[each.slot, TIED] < HELD_M2]
         if own is None or links_m2 > HELD_M2 or not 0.0 < table[own.slot, TIED] < HELD_M2 or len(others) < WITNESSES:
             return 0.0, math.inf
         slots = [own.slot, *others]
-        fixes, carried_m = zip(*(fix_at(table[slot], now_s, model.bound_m_per_s) for slot in others), strict=True)
+        fixes, carried_m = zip(*(fix_at(table[slot], now_s, beacons.bound_m_per_s) for slot in others), strict=True)
         tied_m2 = np.minimum(table[slots, TIED], CLEAR_TIE_M2)
         variances = beacons.plain_m2[slots] + tied_m2 + np.r_[max(links_m2 - tied_m2[0], 0.0), np.square(carried_m)]
         tie_points, own_fix = beacons.clouds[slots, TIE_POINT], receiver.track(now_s).position
@@ -122,7 +122,7 @@ class Witnesses(NamedTuple):
         due_s = now_s - model.sheet.gps.interval_s - QUIET_ROUNDS * model.round_s
         silent = [each.slot for each in beacons.witnesses() if each.fixed_s < due_s]
         most_m = BLURRED * doubt_m
-        return {slot for slot in silent if fix_at(beacons.table[slot], now_s, model.bound_m_per_s)[1] > most_m}
+        return {slot for slot in silent if fix_at(beacons.table[slot], now_s, beacons.bound_m_per_s)[1] > most_m}
 
     def all_jumped(self, jump_m: float) -> bool:
         """Then nothing says whether they went wrong together or came right, and regions must hold both accounts."""
@@ -144,8 +144,8 @@ class Witnesses(NamedTuple):
 
     def _placed(self, fellows: Fellows, own_m2: float) -> tuple[Figure, Points]:
         """The figure with the fixes' variances, and the others' fixes."""
-        beacons, model, now_s, tilted_m = self
-        carried = [fix_at(beacons.table[slot], now_s, model.bound_m_per_s) for slot in fellows.slots]
+        beacons, _, now_s, tilted_m = self
+        carried = [fix_at(beacons.table[slot], now_s, beacons.bound_m_per_s) for slot in fellows.slots]
         fixes, carried_m = zip(*carried, strict=True)
         figure = raim.with_shared_road(fellows.figure, beacons.table[fellows.slots, PATH])
         v = figure.v + np.r_[own_m2, beacons.plain_m2[fellows.slots] + np.square(carried_m)]

@@ -91,6 +91,7 @@ class Publisher:
         self._is_silent = False  # `_last` moves and grows as for a silence
         self._reseated, self._tilt_m = -1, 0.0
         self.speed_m_per_s = 0.0  # as last estimated
+        self._fastest_m_per_s = model.bound_m_per_s  # the highest bound that any region has grown by
         self._is_tied = True
         self.withheld: tuple[Ellipse, ...] = ()  # the belief's region, while it is not tied firmly enough to publish
         self.tilted_m: Callable[[float, tuple[Ellipse, ...]], float] = lambda *_: 0.0  # see `StaleAltitude`
@@ -121,7 +122,7 @@ class Publisher:
         self._last_s = now_s
         if self._last is not None:
             return self._last
-        centre, radius_m, growth = model.centre, self._circle_m(now_s), BOX_GROWTH * model.bound_m_per_s
+        centre, radius_m, growth = model.centre, self._circle_m(now_s), BOX_GROWTH * self._fastest_m_per_s
         circle = Ellipse(centre.real, centre.imag, radius_m, radius_m, 0.0)
         return Estimate(epoch, max(now_s - self.evidence_s, 0.0), circle.x, circle.y, 0.0, 0.0, growth, (circle,))
 
@@ -177,8 +178,7 @@ class Publisher:
         return self._last
 
     def _circle_m(self, now_s: float) -> float:
-        model = self._model
-        return model.box_radius_m + 1.0 + 1.01 * BOX_GROWTH * model.bound_m_per_s * now_s
+        return self._model.box_radius_m + 1.0 + 1.01 * BOX_GROWTH * self._fastest_m_per_s * now_s
 
     def _carried(self, last: Estimate, dt: float, epoch: int, age_s: float) -> Estimate:
         more_m = last.growth_m_per_s * dt * 0.001 + 1e-6  # against rounding, and a timer that runs slow
@@ -194,7 +194,8 @@ class Publisher:
         modes = belief.modes
         if not self._anchors.is_vouched(now_s):
             return None
-        velocity, growth = 0.0j, model.bound_m_per_s
+        bound = self._velocity_fit.bound_m_per_s = self._anchors.beacons.bound_m_per_s
+        velocity, growth, self._fastest_m_per_s = 0.0j, bound, max(self._fastest_m_per_s, bound)
         if modes and not belief.mirrored and modes[0].age_s >= 0:
             first = modes[0]
             if self._reseated != belief.reseated:
@@ -220,7 +221,7 @@ class Publisher:
         self._review_ties()
         if not self._is_tied or self._anchors.neck.is_free:
             self.withheld, region = region, _offset(_smallest(self._bounds(now_s)), offset_m)
-            velocity, growth, spread_m = 0.0j, model.bound_m_per_s, 0.0
+            velocity, growth, spread_m = 0.0j, bound, 0.0
         if not self._widen:
             velocity, growth = 0.0j, 0.0
         if len(region) > 1:  # the point stays on one side, rather than hopping to whichever fits a shade better
@@ -309,7 +310,7 @@ class Publisher:
 
     def _lobes(self, lobes: list[Gaussian], now_s: float) -> tuple[Ellipse, ...]:
         """A surge since the newest fix would move every anchor alike, so it does not average out among them."""
-        beacons, bound = self._anchors.beacons, self._model.bound_m_per_s
+        beacons, bound = self._anchors.beacons, self._anchors.beacons.bound_m_per_s
         surged_m = min((fix_at(beacons.table[each.slot], now_s, bound)[1] for each in beacons.held.values()), default=0)
         lobes = [lobe._replace(v=lobe.v + self._slip.m2 + surged_m**2) for lobe in lobes]
         if len(lobes) == 1:

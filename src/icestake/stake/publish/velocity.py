@@ -16,7 +16,7 @@ class VelocityFit:
     """A weighted straight-line fit through the stake's own published positions, which forgets old ones."""
 
     def __init__(self, model: Model) -> None:
-        self._model = model
+        self._model, self.bound_m_per_s = model, model.bound_m_per_s
         self._weight = self._t_s = self._taken_s = self._tt = 0.0
         self._place = self._tp = 0.0j
         self._sigma = math.inf  # of the last velocity
@@ -41,7 +41,7 @@ class VelocityFit:
         A surge or a halt can come unseen, so the growth covers any speed up to the bound, on any heading that the
         stake's own positions leave open. The GPS stakes' heading was measured elsewhere, and rules out none.
         """
-        bound = self._model.bound_m_per_s
+        bound = self.bound_m_per_s
         precision = self._tt + 1.0 / variance
         velocity = (self._tp + of_gps / variance) / precision
         speed, self._sigma = abs(velocity), math.sqrt(1.0 / precision)
@@ -56,7 +56,7 @@ class VelocityFit:
         The region must hold a halt and a surge to the bound alike, so it is smallest with its centre between them.
         A stake that does not know its own heading stays put.
         """
-        bound, speed, turn = self._model.bound_m_per_s, abs(velocity), math.cos(self._veer(velocity))
+        bound, speed, turn = self.bound_m_per_s, abs(velocity), math.cos(self._veer(velocity))
         if turn <= 0.0:
             return 0.0j, bound
         between = min(0.5 * bound / turn, bound * turn)
@@ -71,4 +71,4 @@ class VelocityFit:
 
     def _growth(self, velocity: complex) -> float:
         speed = abs(velocity)
-        return max(speed, abs(cmath.rect(self._model.bound_m_per_s, self._veer(velocity)) - speed))
+        return max(speed, abs(cmath.rect(self.bound_m_per_s, self._veer(velocity)) - speed))

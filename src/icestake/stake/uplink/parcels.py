@@ -13,10 +13,10 @@ from icestake.stake.ports import ADDRESS_BYTES, Alarm, Ellipse, Estimate, Fix, R
 from icestake.stake.radio.wire import Fields
 
 REPORT, BOOT, READINGS, FIX, RENEWALS, ALARMS, DEBUTS, ITEMS = range(8)  # a boot is a restart's first report
-ALARM_KINDS = "gps", "ranging", "moved", "clock", "lost", "cut", "opening"
-_GRAVE = frozenset(2 * ALARM_KINDS.index(kind) + 1 for kind in ("opening", "lost"))
 READ = "reading"  # the one kind of item that is no alarm
-_ITEM_KINDS = *ALARM_KINDS, READ
+ALARM_KINDS = "gps", "ranging", "moved", "clock", "lost", "cut", "opening", "speed"
+_GRAVE = frozenset(2 * ALARM_KINDS.index(kind) + 1 for kind in ("opening", "lost"))
+_ITEM_KINDS = *ALARM_KINDS[:7], READ, *ALARM_KINDS[7:]
 SERIALS, _SERIAL_BYTES = 1 << 12, 2
 CODE_BYTES = 8
 _HEAD_BYTES = 1 + ADDRESS_BYTES
@@ -31,6 +31,7 @@ _TIMED_BYTES = _HEAD_BYTES + 4
 _ALARMS_AT = {REPORT: REPORT_BYTES, BOOT: REPORT_BYTES, ALARMS: _TIMED_BYTES}
 _LEAST_REACH_M, _REACH_STEPS, _AGE_STEPS = 0.01, 64, 2  # steps in each doubling
 _SPEED_STEPS, _STILL, _GROWTH_STEPS = 1024, 2048, 128  # steps in the speed bound
+_EVEN_GROWTH, _GROWTH_DOUBLING = 400, 16  # beyond this step, which only a raised bound passes, so many double it
 _SLACK_UNIT_M = 0.05
 _UNKNOWN_FILL, _NO_ROOM = 126, 127  # other fills are in per cent
 
@@ -94,10 +95,20 @@ def pack_report(report: Report, model: Model, most_bytes: int = 255) -> list[byt
     rounded = unpack_report(state(0, 0), model).estimate
     radius_m = max(reach_m(estimate) + abs(complex(rounded.x, rounded.y) - place), _LEAST_REACH_M)
     growth = (estimate.growth_m_per_s + abs(complex(rounded.vx, rounded.vy) - velocity)) / bound
-    whole = state(math.ceil(_REACH_STEPS * math.log2(radius_m / _LEAST_REACH_M)), math.ceil(_GROWTH_STEPS * growth))
+    whole = state(math.ceil(_REACH_STEPS * math.log2(radius_m / _LEAST_REACH_M)), _growth_code(growth))
     if not each:
         return [whole, *(without_estimate(whole + alarm) for alarm in alarms)]
     return [whole + b"".join(alarms[at : at + each]) for at in range(0, max(len(alarms), 1), each)]
+
+
+def _growth_code(bounds: float) -> int:
+    if (steps := _GROWTH_STEPS * bounds) > _EVEN_GROWTH:
+        steps = _EVEN_GROWTH + _GROWTH_DOUBLING * math.log2(steps / _EVEN_GROWTH)
+    return math.ceil(steps)
+
+
+def _growth_steps(code: int) -> float:
+    return code if code <= _EVEN_GROWTH else _EVEN_GROWTH * 2.0 ** ((code - _EVEN_GROWTH) / _GROWTH_DOUBLING)
 
 
 def with_serial(parcel: bytes, serial: int, is_first: bool = False) -> bytes:
@@ -168,7 +179,7 @@ def unpack_report(parcel: bytes, model: Model) -> Report:
         y=place.imag,
         vx=(vx - _STILL) * bound / _SPEED_STEPS,
         vy=(vy - _STILL) * bound / _SPEED_STEPS,
-        growth_m_per_s=growth * bound / _GROWTH_STEPS,
+        growth_m_per_s=_growth_steps(growth) * bound / _GROWTH_STEPS,
         region=(Ellipse(place.real, place.imag, radius_m, radius_m, 0.0),),
         slack_m=slack * _SLACK_UNIT_M,
     )

@@ -1,0 +1,92 @@
+"""Whether a receiver's fixes disprove the speed bound, on which every region's growth rests.
+
+Its track cannot tell, since that filter believes the bound. So plain lines are fitted to the newest fixes, over windows
+of many lengths. A jump is no speed: a line must fit as well as the fixes' scatter allows, and better than any one jump.
+"""
+
+import math
+from collections import deque
+
+import numpy as np
+
+from icestake.stake.core.arrays import Floats, Points
+from icestake.stake.gnss.receiver import slow_m2
+from icestake.stake.model import Model
+from icestake.stake.ports import Fix
+
+MARGIN = 2.0  # a raised bound is this many times the measured speed, as a plan's is
+WINDOWS = 8, 12, 16, 24, 32, 48, 64, 96, 128, 192, 256  # in fixes ...
+SPACING_S = 500.0  # ... that are at least this far apart
+LIKELY, SURE = 3.5, 6.0  # deviations over the bound. The first raises it, if one deviation is less than the bound
+ROUGHEST = 2.5  # a line may leave so many times the variance of the fixes
+
+
+class Speedometer:
+    def __init__(self, model: Model) -> None:
+        self._model = model
+        self._fixes: deque[Fix] = deque(maxlen=WINDOWS[-1])
+        self._raised_m_per_s = 0.0
+        self._likely_for = self._sure_for = 0  # further fixes. A finding stands for as many as gave it
+
+    @property
+    def raised_m_per_s(self) -> float:
+        """The bound that takes the place of the stated one, or 0."""
+        return self._raised_m_per_s if self._likely_for > 0 else 0.0
+
+    @property
+    def bound_m_per_s(self) -> float:
+        return self.raised_m_per_s or self._model.bound_m_per_s
+
+    @property
+    def alarm(self) -> bool:
+        return self._sure_for > 0
+
+    def inherit(self, raised_m_per_s: float) -> None:
+        """Takes an earlier life's finding, which stands until this one could have made it again."""
+        if raised_m_per_s and not self._raised_m_per_s:
+            self._raised_m_per_s, self._likely_for = raised_m_per_s, WINDOWS[-1]
+
+    def take(self, fix: Fix) -> None:
+        fixes, bound = self._fixes, self._model.bound_m_per_s
+        if fixes and fix.t_s < fixes[-1].t_s + SPACING_S:
+            return
+        fixes.append(fix)
+        self._likely_for, self._sure_for = self._likely_for - 1, self._sure_for - 1
+        if len(fixes) < WINDOWS[0]:
+            return
+        times_s, x, y = np.array(fixes).T
+        places, clearest = x + 1j * y, 0.0
+        for count in sorted({min(each, len(fixes)) for each in WINDOWS}):
+            speed, deviations = self._excess(times_s[-count:], places[-count:], bound)
+            if deviations > clearest:
+                self._raised_m_per_s, clearest = MARGIN * speed, deviations
+                self._likely_for = max(self._likely_for, count)
+                self._sure_for = max(self._sure_for, count * (deviations > SURE))
+
+    def _excess(self, times_s: Floats, places: Points, bound: float) -> tuple[float, float]:
+        """The speed of some fixes, and the deviations by which it passes the bound. Those are 0 unless they count."""
+        times_s, places, gps = times_s - times_s.mean(), places - places.mean(), self._model.sheet.gps
+        inertia, span_s, lasting_m2 = times_s @ times_s, times_s[-1] - times_s[0], slow_m2(self._model)
+        speed = abs(velocity := complex(times_s @ places / inertia))
+        if speed <= bound:
+            return speed, 0.0
+        misses = places - velocity * times_s
+        left_m2 = _squares(misses) / (2 * len(misses) - 4)
+        wandered_m2 = -2.4 * math.expm1(-span_s / gps.correlation_s) * lasting_m2  # 1.2 times that between the ends
+        sigma = math.sqrt(max(left_m2, gps.sigma_m**2, 1e-4) / inertia + wandered_m2 / span_s**2)
+        if (deviations := (speed - bound) / sigma) < (LIKELY if sigma < bound else SURE):
+            return speed, 0.0
+        scatter_m2 = max(float(np.median(np.abs(np.diff(misses)))) ** 2 / (4.0 * math.log(2.0)), gps.sigma_m**2, 1e-4)
+        is_straight = left_m2 < ROUGHEST * (scatter_m2 + lasting_m2)
+        is_jump = _left_by_jump(places - velocity * (bound / speed) * times_s) < _squares(misses)
+        return speed, deviations if is_straight and not is_jump else 0.0
+
+
+def _squares(misses: Points) -> float:
+    return float(np.vdot(misses, misses).real)
+
+
+def _left_by_jump(misses: Points) -> float:
+    """The summed squares of centred misses, once the jump that explains most of them is taken out."""
+    count, before = len(misses), np.arange(1, len(misses))
+    return _squares(misses) - float((np.abs(np.cumsum(misses)[:-1]) ** 2 * count / (before * (count - before))).max())

@@ -1,0 +1,69 @@
+"""Ice that outruns the speed bound which its stakes were told."""
+
+import numpy as np
+import pytest
+
+from icestake.stake.gnss.speedometer import Speedometer
+from icestake.stake.model import model_of
+from icestake.stake.ports import DAY_S, DataSheet, Ellipse, Estimate, Fix, GpsSheet
+from icestake.stake.uplink import parcels
+from tests.stake.plots import Plot
+from tests.stake.surveys.test_stake_in_the_sim import judged
+
+BOX = -500.0, -500.0, 500.0, 500.0
+MODEL = model_of(DataSheet(), BOX, 60.0)
+DAYS = np.arange(0, 4, 600 / DAY_S)
+
+
+def findings(places, model=MODEL, seed=1):
+    """After each fix, the raised bound in metres a day, and whether the alarm stands."""
+    meter, found = Speedometer(model), []
+    places = places + np.random.default_rng(seed).normal(0, 0.5, (len(DAYS), 2)) @ [1, 1j]
+    for day, place in zip(DAYS, places, strict=True):
+        meter.take(Fix(day * DAY_S, place.real, place.imag))
+        found.append((meter.raised_m_per_s * DAY_S, meter.alarm))
+    return np.array(found).T
+
+
+def test_a_storm_on_ice_that_outruns_its_bound_leaves_stakes_in_their_regions(tmp_path):
+    plot = Plot(6, 4, lambda z: 14 + 0 * z, round_s=300, bound=28, receivers=6)
+    storm = plot.fault("silence", 72, 144, plot.select(plot.places.real > 0))
+    told = {"terrain": {"max_speed_m_per_day": 3.0}}
+    report = judged(plot.scenario(tmp_path, 250, fault=[storm], datasheet=told), tmp_path / "run")
+    assert report.holds, report.text()
+    alarms = report.run.record.table("alarms").to_pylist()
+    assert {row["about"] for row in alarms if row["kind"] == "speed"} == set(plot.ids[plot.gps])
+
+
+def test_the_bound_is_raised_for_a_surge_beyond_it_and_comes_back():
+    raised, alarm = findings(20j * np.clip(DAYS - 1, 0, 0.5))
+    surging = (DAYS > 1.25) & (DAYS < 1.5)
+    assert not raised[DAYS < 1].any()
+    assert (raised[surging] > 20).all() and alarm[surging].all()
+    assert not raised[-1] and not alarm[-1]
+
+
+@pytest.mark.parametrize("jump_m", [0, 1, 2, 5, 30, 1000])
+@pytest.mark.parametrize("speed", [0, 1.5, 3])
+def test_a_jump_on_ice_within_its_bound_raises_no_alarm(speed, jump_m):
+    assert not findings(speed * DAYS + jump_m * (DAYS > 2))[1].any()
+
+
+def test_a_stake_that_is_replanted_again_and_again_has_no_speed():
+    assert not findings(30 * np.floor(3 * DAYS)).any()
+
+
+def test_a_slow_error_that_the_data_sheet_states_is_no_speed():
+    gps, errors = GpsSheet(wander_sigma_m=1.5), [0j]
+    kept = np.exp(-600 / gps.correlation_s)
+    for step in np.random.default_rng(1).normal(0, 1.5 * np.sqrt(1 - kept**2), (len(DAYS) - 1, 2)) @ [1, 1j]:
+        errors.append(kept * errors[-1] + step)
+    assert not findings(np.array(errors), model_of(DataSheet(gps=gps), BOX, 60.0))[1].any()
+
+
+@pytest.mark.parametrize("bounds", [1, 3, 3.2, 10, 180])
+def test_a_report_to_the_office_keeps_a_raised_growth(bounds):
+    growth = bounds * MODEL.bound_m_per_s
+    estimate = Estimate(0, 0.0, 0.0, 0.0, 0.0, 0.0, growth, (Ellipse(0.0, 0.0, 2.0, 2.0, 0.0),))
+    (parcel,) = parcels.pack_report(parcels.Report(1, 0.0, estimate, None, [], False), MODEL)
+    assert 0.999 * growth <= parcels.unpack_report(parcel, MODEL).estimate.growth_m_per_s <= 1.05 * growth
