@@ -24,7 +24,7 @@ ROUGHEST = 2.5  # a line may leave so many times the variance of the fixes
 class Speedometer:
     def __init__(self, model: Model) -> None:
         self._model = model
-        self._fixes: deque[Fix] = deque(maxlen=WINDOWS[-1])
+        self._fixes: deque[tuple[float, float, float]] = deque(maxlen=WINDOWS[-1])
         self._raised_m_per_s = 0.0
         self._likely_for = self._sure_for = 0  # further fixes. A finding stands for as many as gave it
 
@@ -48,9 +48,9 @@ class Speedometer:
 
     def take(self, fix: Fix) -> None:
         fixes, bound = self._fixes, self._model.bound_m_per_s
-        if fixes and fix.t_s < fixes[-1].t_s + SPACING_S:
+        if fixes and fix.t_s < fixes[-1][0] + SPACING_S:
             return
-        fixes.append(fix)
+        fixes.append((fix.t_s, fix.x, fix.y))
         self._likely_for, self._sure_for = self._likely_for - 1, self._sure_for - 1
         if len(fixes) < WINDOWS[0]:
             return
