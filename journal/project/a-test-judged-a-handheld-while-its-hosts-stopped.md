@@ -15,3 +15,7 @@ My first guess was that frames from a lagging host were dropped as stale. Three 
 Both blanks are right, since half its stakes fell silent. So the test was wrong: it read the row that is written while the two hosts stop, each in its own time.
 
 It now judges the newest row while both run, at the same 130 rounds and with the same limits. A map that falls short fails the test, unless the hosts report a real stall since 40 rounds before. It then looks again.
+
+## The same mistake elsewhere
+
+All 627 tests of the engines ran with six workers on three cores. One failed: `records_again_what_its_disks_hold` took twelve rounds of the clock for proof that a stake had measured something, though a busy host skips rounds. It now also waits for that reading.

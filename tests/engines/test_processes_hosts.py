@@ -238,6 +238,7 @@ def test_a_lone_host_that_loses_its_folder_records_again_what_its_disks_hold(tmp
         if has_backup:
             back_up(hosts, hosts.runs[0])
         answer(hosts.runs[0], "s1", after_s=answer(hosts.runs[0], "s1")["t_s"] + 12 * ROUND_S)
+        eventually(lambda: acks(hosts.runs[0]))  # a busy host may have skipped those rounds
         client.submit(hosts.runs[0], "s1", "s2", 40.0, "tape", 120)
         hosts.hosts[0].kill()
         before = {(ack["reading"], ack["range_m"]) for ack in acks(hosts.runs[0])}
