@@ -135,10 +135,9 @@ def test_a_gateway_sets_aside_the_restart_that_its_wrong_clock_dated_ahead(desk)
     assert desk.take("uplink").exit_code == 0 and standing_alarms(Record(desk.root / "office"))
 
 
-def test_a_restored_office_gets_its_lost_readings_from_the_stakes_within_a_day(tmp_path, monkeypatch, request):
+def test_a_restored_office_gets_its_lost_readings_from_the_stakes_within_a_day(tmp_path, monkeypatch):
     office = simulate(tmp_path, monkeypatch, 66, restored_h=40, round_s=600, terrain={"max_speed_m_per_day": 1})
     taken = {row["reading"] for row in rows_of(office.parent, "acks") if row["t_s"] < 24 * HOUR_S}
     held = {row["reading"] for row in rows_of(office, "acks")}
     assert taken & held
-    expect_failure(request, "a stake does not send a reading again once it has had its receipt")
     assert taken <= held

@@ -8,6 +8,7 @@ from icestake.errors import UserError
 from icestake.office.folder import adding, open_office
 from icestake.office.intake import Intake
 from icestake.office.spool import Arrival, Label
+from icestake.record.office_parts import Count, shortfalls
 from icestake.stake.ports import StakeConfig
 from icestake.storage.collected import OFFICE
 from icestake.world.run_folder import RUN_FILE
@@ -26,6 +27,8 @@ class Backhaul:
         self._intake, self._most_unwritten = Intake(ids), most_unwritten
         self._office, self._ids, self._every_s = run / OFFICE, ids, IMPORT_ROUNDS * scenario.round_s
         self._waiting: dict[Label, list[Arrival]] = {}
+        self._written: set[Count] = set()  # of the readings in the folder, as of the last flush
+        self._answers_audits = not most_unwritten
         self._due_s, self._scenario = 0.0, scenario
         if scenario.stakes.gateway is not None:
             with suppress(UserError):  # stakes run without it, and `flush` says what is wrong
@@ -49,15 +52,28 @@ class Backhaul:
         """Writes all that has been imported."""
         intake, self._intake = self._intake, Intake(self._ids)
         if len(intake):
+            self._look_for_losses()
             if not (self._office / RUN_FILE).exists():
                 open_office(self._office, self._scenario)
             with adding(self._office) as tables:
                 for name, rows in intake.tables().items():
                     tables.add(name, rows, keeps_namesakes=True)
+            self._written = {each for each in tables.counts if each.part.startswith("collected/")}
 
     def close(self) -> None:
         self._take_in()
         self.flush()
 
     def _take_in(self) -> dict[str, list[bytes]]:
-        return {label.stake: self._intake.add_parcels(label, arrivals) for label, arrivals in self._waiting.items()}
+        intake, receipts = self._intake, {}
+        for label, arrivals in self._waiting.items():
+            receipts[label.stake] = intake.add_parcels(label, arrivals)
+            if intake.audits and self._look_for_losses():
+                receipts[label.stake] += intake.answer_audits(self._office)
+            intake.audits.clear()
+        return receipts
+
+    def _look_for_losses(self) -> bool:
+        """Whether to answer audits. Until the sim's folder has lost rows, what it lacks is in some worker's memory."""
+        self._answers_audits = self._answers_audits or bool(shortfalls(self._office, self._written))
+        return self._answers_audits

@@ -151,6 +151,7 @@ class _Import:
         start = self._scenario.start
         latest_s = (time.time() - start.timestamp() + spool.MOST_AHEAD_S) * label.speedup if start else math.inf
         codes, self._is_real = self.intake.add_parcels(label, arrivals, latest_s), True
+        codes += self.intake.answer_audits(self._out)
         text = b""
         try:
             if any(each.received_s is not None for each in arrivals):

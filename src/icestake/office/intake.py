@@ -4,10 +4,12 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from functools import cached_property
+from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
 
+from icestake.office.audits import unmet
 from icestake.office.spool import Arrival, Label
 from icestake.record.tables import SCHEMAS
 from icestake.stake.ports import Reading, address
@@ -47,6 +49,7 @@ class Intake:
         self._rows: dict[str, list[dict[str, Any]]] = defaultdict(list)
         self.readings: list[Reading] = []
         self._readings_s: list[float | None] = []
+        self.audits: list[parcels.Audit] = []
         self.strangers: set[int] = set()  # stakes that the scenario lacks. Nothing that names one is taken
         self.unreadable = 0  # parcels
 
@@ -65,6 +68,12 @@ class Intake:
             except (ValueError, IndexError):
                 self.unreadable += 1
         return receipts
+
+    def answer_audits(self, office: Path) -> list[bytes]:
+        """Of those that were added since the last call: the receipts that ask for readings again."""
+        audits, self.audits = self.audits, []
+        short = unmet(audits, office, self.readings, self._ids) if audits else []
+        return [parcels.code_of(parcels.pack_audit(each)) for each in short]
 
     def add_readings(self, readings: list[Reading], received_s: float | None = None) -> bool:
         """Whether all were taken."""
@@ -103,6 +112,10 @@ class Intake:
     def _add(self, label: Label, received_s: float | None, parcel: bytes, latest_s: float) -> bool:
         if parcel[0] == parcels.READINGS:
             return self.add_readings(parcels.unpack_readings(parcel), received_s)
+        if parcel[0] == parcels.AUDIT:
+            audit = parcels.unpack_audit(parcel)
+            self.audits += [audit] if self._knows(audit.origin) else []
+            return False
         if parcel[0] == parcels.RENEWALS:
             t_s, entry = renewals.unpack(parcel)
             row = {"t_s": t_s, "entry": entry, "gateway": label.stake, "received_s": received_s}

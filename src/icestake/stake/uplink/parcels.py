@@ -12,7 +12,7 @@ from icestake.stake.model import Model
 from icestake.stake.ports import ADDRESS_BYTES, Alarm, Ellipse, Estimate, Fix, Reading, reach_m
 from icestake.stake.radio.wire import Fields
 
-REPORT, BOOT, READINGS, FIX, RENEWALS, ALARMS, DEBUTS, ITEMS = range(8)  # a boot is a restart's first report
+REPORT, BOOT, READINGS, FIX, RENEWALS, ALARMS, DEBUTS, ITEMS, AUDIT = range(9)  # a boot is a restart's first report
 READ = "reading"  # the one kind of item that is no alarm
 ALARM_KINDS = "gps", "ranging", "moved", "clock", "lost", "cut", "opening", "speed"
 _GRAVE = frozenset(2 * ALARM_KINDS.index(kind) + 1 for kind in ("opening", "lost"))
@@ -24,6 +24,7 @@ _ALARM_BYTES = _LINK_BYTES = ADDRESS_BYTES + 1
 # Time, x, y, reach, vx, vy, growth, slack, age, fill, and whether it is complete:
 _STATE = Fields(32, 24, 24, 11, 12, 12, 9, 6, 6, 7, 1)
 _FIX = struct.Struct("<3d")
+_AUDIT, LAST_S = struct.Struct("<IIH"), 2**32 - 1
 _ITEM = struct.Struct(f"<i{ADDRESS_BYTES}sB")
 REPORT_BYTES = _HEAD_BYTES + _STATE.size
 LEAST_BYTES = REPORT_BYTES + _ALARM_BYTES  # a frame must have room for a parcel of this size
@@ -56,6 +57,15 @@ class Item(NamedTuple):
     raised: bool
 
 
+class Audit(NamedTuple):
+    """How many collected readings a stake took between two times. A receipt for it says that the office lacks some."""
+
+    origin: int
+    first_s: int
+    last_s: int
+    readings: int
+
+
 def code_of(parcel: bytes) -> bytes:
     """Names a parcel. Coming from the office, it is the parcel's receipt."""
     return hashlib.blake2b(parcel, digest_size=CODE_BYTES).digest()
@@ -63,7 +73,7 @@ def code_of(parcel: bytes) -> bytes:
 
 def needs_receipt(parcel: bytes) -> bool:
     """A report without alarms needs none, since the next one replaces it."""
-    return parcel[0] in (BOOT, READINGS, ALARMS, ITEMS) or (parcel[0] == REPORT and len(parcel) >= LEAST_BYTES)
+    return parcel[0] in (BOOT, READINGS, ALARMS, ITEMS, AUDIT) or (parcel[0] == REPORT and len(parcel) >= LEAST_BYTES)
 
 
 def is_grave(parcel: bytes) -> bool:
@@ -218,6 +228,17 @@ def unpack_readings(parcel: bytes) -> list[Reading]:
     if at != len(parcel):
         raise ValueError("readings are cut short")
     return readings
+
+
+def pack_audit(audit: Audit) -> bytes:
+    counted = _AUDIT.pack(audit.first_s, audit.last_s, min(audit.readings, 2**16 - 1))
+    return bytes((AUDIT,)) + _on_air(audit.origin) + counted
+
+
+def unpack_audit(parcel: bytes) -> Audit:
+    if len(parcel) != _HEAD_BYTES + _AUDIT.size:
+        raise ValueError("an audit is cut short")
+    return Audit(origin_of(parcel), *_AUDIT.unpack_from(parcel, _HEAD_BYTES))
 
 
 def pack_fix(origin: int, fix: Fix) -> bytes:

@@ -1,7 +1,7 @@
 """Decides what a stake tells the office, and acts on receipts. It is silent until it hears of a gateway."""
 
 import math
-from collections.abc import Container, Sequence
+from collections.abc import Container, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -21,6 +21,7 @@ from icestake.stake.radio import wire
 from icestake.stake.radio.budget import Budget
 from icestake.stake.uplink import parcels, renewals
 from icestake.stake.uplink.account import RESTATE_S, Account
+from icestake.stake.uplink.audits import Audits
 from icestake.stake.uplink.departures import Departures
 from icestake.stake.uplink.frames import BULK, MARK, PROMPT, ROUTINE, URGENT, has_room
 from icestake.stake.uplink.parcels import READINGS, Report, code_of
@@ -66,6 +67,7 @@ class Reporter:
         self._safe: list[Reading] = []  # in the office, which the ledger has yet to learn
         self._fill: float | None = None
         self._account, self._disk = Account(self._own, self._relay.parcel_bytes), disk
+        self._audits = Audits(self._own, disk, self._relay.parcel_bytes)
         self._wave = math.inf  # of its route, as news was last sent
         self._owed: set[bytes] = set()  # the codes of the news that its lease depends on
         self._departures = Departures(self._own, model)
@@ -229,11 +231,12 @@ class Reporter:
                 self._note_gap()
             self._departed.clear()
 
-    def _unsent(self, ledger: Ledger, under_way: Sequence[bytes]) -> list[Reading]:
+    def _unsent(self, ledger: Ledger, under_way: Sequence[bytes], lost: Iterable[Reading] = ()) -> list[Reading]:
         """The acknowledged readings that are neither in the office, nor in the news or these other parcels."""
         sent = [*under_way, *(each.parcel for each in self._news.values() if each.parcel[0] == READINGS)]
         done = {*self._safe, *(reading for parcel in sent for reading in parcels.unpack_readings(parcel))}
-        return [each for each in ledger.uncollected()[0] if each not in done and not ledger.is_unanswered(each)]
+        held = dict.fromkeys((*ledger.uncollected()[0], *sorted(lost)))
+        return [each for each in held if each not in done and not ledger.is_unanswered(each)]
 
     def _send_readings(self, ledger: Ledger) -> None:
         now_s, relay = self._now_s, self._relay
@@ -248,7 +251,9 @@ class Reporter:
             return
         under_way = [each.parcel for each in self._shipped.values() if now_s < each.due_s or each.parcel in relay.queue]
         try:
-            held = self._unsent(ledger, under_way)
+            held = self._unsent(ledger, under_way, self._audits.lacking)
+            for parcel in self._audits.due(now_s):
+                relay.post(parcel, BULK)
         except DiskError:
             held = []
         due = [each for each in held if is_gap or each.a == self._own or abs(now_s - each.last_s) > OTHERS_S]
@@ -271,6 +276,13 @@ class Reporter:
                 if awaited.parcel[0] == READINGS:
                     self._relay.release(awaited.parcel)
                     self._safe += parcels.unpack_readings(awaited.parcel)
+                    if self._audits.lacking:
+                        self._audits.lacking.difference_update(self._safe)
+                        self._ship_s = self._ship_s if self._audits.lacking else -math.inf
+            with suppress(DiskError):  # the next day's audit is answered too
+                if self._audits.take_receipt(code):
+                    self._relay.trail.echo(code)
+                    self._ship_s = -math.inf
         for parcel in released:
             with suppress(ValueError):
                 self._safe += [each for each in parcels.unpack_readings(parcel) if self._own in each[:2]]

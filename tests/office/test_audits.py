@@ -1,0 +1,48 @@
+"""A stake and an office find out which readings the office has lost."""
+
+import shutil
+
+from icestake.office.spool import Arrival
+from icestake.stake.ledger.disk import Changes, Entry
+from icestake.stake.ports import DAY_S, Reading
+from icestake.stake.uplink.audits import Audits
+from icestake.storage.memory import MemoryDisk
+from tests.office.desk import A, B, parcel, values
+
+DAILY = [Reading(A, B, day * DAY_S + 600, 40 + day / 4) for day in range(20)]
+NOW_S = 20 * DAY_S
+
+
+def audits_of(readings):
+    (disk := MemoryDisk("s0")).commit(Changes(enter=[Entry(B, each, collected=True) for each in readings]))
+    return Audits(A, disk, 120)
+
+
+def repeated(desk, audits):
+    """The readings that the stake sends again in a day."""
+    spool, sent = desk.gateway("uplink", 0, NOW_S), []
+    while asked := audits.due(NOW_S):
+        spool.append(NOW_S, [Arrival(NOW_S, *asked)])
+        assert desk.take("uplink").exit_code == 0
+        if any([audits.take_receipt(code) for code in spool.new_receipts()]):
+            spool.append(NOW_S, [Arrival(NOW_S, parcel(list(audits.lacking)))])
+            sent, audits.lacking = [*sent, *audits.lacking], set()
+    assert desk.take("uplink").exit_code == 0
+    return sorted(sent)
+
+
+def test_an_office_that_lost_ten_days_gets_those_again_and_no_others(desk):
+    desk.gateway("early", 0, NOW_S, parcel(DAILY[:10]))
+    assert desk.take("early").exit_code == 0
+    shutil.rmtree(desk.root / "early")
+    assert repeated(desk, audits_of(DAILY)) == DAILY[10:] and desk.held() == values(DAILY)
+
+
+def test_a_new_office_gets_them_all(desk):
+    assert repeated(desk, audits_of(DAILY)) == DAILY and desk.held() == values(DAILY)
+
+
+def test_an_office_that_lacks_only_what_no_parcel_holds_asks_for_nothing(desk):
+    desk.gateway("uplink", 0, NOW_S - 3600, parcel(DAILY))
+    audits = audits_of([*DAILY, Reading(A, B, 19 * DAY_S, 40.0, "é" * 64)])
+    assert repeated(desk, audits) == audits.due(NOW_S + DAY_S / 2) == [] != audits.due(NOW_S + DAY_S)
