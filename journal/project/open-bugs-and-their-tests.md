@@ -12,13 +12,8 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 
 | row | bug | test | not shown |
 | --- | --- | --- | --- |
-| K104 | one copy after a death | `a_measured_reading_outlasts_the_death` | |
-| K105 | a wipe of 25 hops | `wipe_that_leaves_some_disks` | |
-| K101 | a late refill | `though_its_link_has_got_worse` | |
-| K108 | refills' margins | `giver_restarts_where_frames_collide` | 1 in 8,000 |
 | K102's rest | cut-off hosts acknowledge | `nothing_that_they_alone_hold` | a backup that hides the loss |
 | new | backups of a host and its keepers | `lost_with_both_its_keepers` | |
-| K106 | one folder ends protection | `only_one_folder_has_collected`, `gets_its_lost_readings_from_the_stakes` | |
 | K110 | a card that spoils more | `spoils_32_kib` | |
 | K4 | slow crevasses | `a_short_slow_crevasse_is_found` | |
 | K5 | a gap during an outage | `during_a_months_outage` | |

@@ -6,29 +6,11 @@ from icestake.stake.ports import Frame
 from tests.engines.host.support import answer, estimates, eventually, fleet, line
 from tests.engines.host.test_batteries import energy
 from tests.open_bugs.marks import expect_failure
-from tests.stake.ledger.net import Net as Ledgers
-from tests.stake.ledger.test_refusals import outcome
 from tests.stake.net import ROUND_S, Net
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
 from tests.stake.test_clock import TURN_S
 from tests.world.support import write
-
-
-def test_a_full_log_is_refilled_in_50_rounds_though_its_link_has_got_worse(request):
-    late = []
-    for seed in range(20):
-        net = Ledgers([(0, 1)], seed, loss=0.3, chatter=1.0)
-        for number in range(90):
-            outcome(net, *net.nodes, f"{number:036}", rounds=60)
-        net.loss, net.frames = 0.6, 8
-        net.wipe(net.nodes[1])
-        net.run(50)
-        late.append(net.missing())
-        net.run(50)
-        assert net.acks and not net.missing()
-    expect_failure(request, "a log that filled at 30% loss is too long to give back at 60%")
-    assert not any(late)
 
 
 def is_heard_after(delay_s: float) -> bool:

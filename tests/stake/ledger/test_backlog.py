@@ -4,11 +4,13 @@ import math
 import random
 from contextlib import suppress
 from dataclasses import replace
+from unittest.mock import patch
 
 import pytest
 
 from icestake.errors import CollectFirstError, UserError
 from icestake.stake.ledger import admission
+from icestake.stake.ledger.backlog import Load
 from icestake.stake.ledger.capacity import Means
 from icestake.stake.ledger.pending import Outbox
 from icestake.stake.ledger.records import CODE_BYTES, Reply
@@ -23,6 +25,7 @@ def unlimited(monkeypatch):
     """Longer queues can build up for several silent peers, or lie on a disk from an earlier version."""
     monkeypatch.setattr(admission, "QUEUE_ROUNDS", math.inf)
     monkeypatch.setattr(admission, "CLOSED", math.inf)
+    monkeypatch.setattr(Load, "link_limit_bytes", math.inf)
 
 
 def submit(net: Net, key: str, peer: str) -> bool:
@@ -111,6 +114,7 @@ def test_short_keys_for_one_peer_are_refused_once_their_answers_would_come_too_l
     assert 12 <= taken <= 18
 
 
+@patch.object(Load, "link_limit_bytes", math.inf)  # release 0.9.0 let one link take all the room
 def flooded(asker: str, peers: list[str], key_bytes: int, seed: int) -> Net:
     """At 30% loss, the asker has been offered a reading for each peer in each of 90 rounds."""
     net, rng = Net(grid(5), gps=("0,0", "0,4", "4,0", "4,4"), seed=seed), random.Random(seed)

@@ -6,6 +6,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from icestake.stake.ledger import broadcast_replicas
 from icestake.stake.ledger import records as wire
 from icestake.stake.ledger.broadcast_replicas import MOST_LIMITS, RELAYS
 from icestake.stake.ledger.capacity import BULK_ROUNDS, Means
@@ -48,10 +49,11 @@ def test_a_lost_stakes_readings_outlive_waves_that_take_every_disk(waves, seed):
     assert readings <= {reading for node in others for reading in node.disk} and len(net.acks) == acks
 
 
-def test_spares_go_a_bounded_way_and_then_the_air_is_quiet_and_no_debt_has_grown():
+def test_spares_go_a_bounded_way_and_then_the_air_is_quiet_and_no_debt_has_grown(monkeypatch):
     """Not a byte is sent but a link's daily comparison, once, and its answer."""
-    net, others, readings = bereaved([(index, index + 1) for index in range(RELAYS + 5)], loss=0.0)
-    assert [readings <= set(node.disk) for node in others] == [True] * (RELAYS + 2) + [False] * 3
+    monkeypatch.setattr(broadcast_replicas, "RELAYS", relays := 24)
+    net, others, readings = bereaved([(index, index + 1) for index in range(relays + 5)], loss=0.0)
+    assert [readings <= set(node.disk) for node in others] == [True] * (relays + 2) + [False] * 3
     assert others[4].ledger.load.fill == pytest.approx(others[-2].ledger.load.fill, rel=0.1)
     sent, broadcast = [], net._broadcast
     net._broadcast = lambda node, t_s, section: (sent.append((node, section)), broadcast(node, t_s, section))
@@ -84,9 +86,9 @@ def test_a_lost_stakes_readings_outlive_a_district_of_a_kilometre(seed):
     assert outlives_one_wipe(links, 3 * 24, seed)
 
 
-@pytest.mark.parametrize("wiped", [RELAYS, RELAYS + 2])
-def test_a_lost_stakes_readings_outlive_a_wipe_that_stops_short_of_their_last_spare(wiped):
-    assert outlives_one_wipe([(index, index + 1) for index in range(RELAYS + 5)], wiped) == (wiped <= RELAYS)
+@pytest.mark.parametrize("seed", range(3))
+def test_a_lost_stakes_readings_outlive_a_wipe_that_leaves_some_disks(seed):
+    assert outlives_one_wipe([(index, index + 1) for index in range(29)], 28, seed)
 
 
 def test_collected_readings_get_no_spares():

@@ -353,3 +353,14 @@ def test_word_that_readings_are_lacking_goes_in_every_round():
     ledger.hear(PEERS[0], wire.pack_cursor(HUB, 30, 1, is_reply=False), 600.0)
     for now_s in (600.0, 660.0, 720.0):
         assert [record.is_reply for record in sent_to(ledger, PEERS[0], now_s)] == [True]
+
+
+def test_a_refill_goes_on_after_its_giver_restarts_where_frames_collide():
+    ledger = hub(1, per_link=40, means=COLLIDING)
+    ledger.hear(PEERS[0], WIPED, 600.0)
+    (first,) = sent_to(ledger, PEERS[0], 600.0)
+    assert len(first.readings) < 40
+    ledger.hear(PEERS[0], WIPED + wire.pack_answers({first.code: wire.Reply.HELD}, 40)[0], 660.0)
+    ledger.sync(660.0)
+    batches = sent_to(Ledger(HUB, ledger._disk.copy(), ROUND_S, 720.0, COLLIDING), PEERS[0], 720.0, room=200)
+    assert sum(len(each.readings) for each in (first, *batches)) == 40

@@ -114,3 +114,29 @@ def test_a_refusal_says_that_the_outcome_is_open_if_an_earlier_life_of_the_other
     for key, words in (("tape", "^collect first; the outcome .* is open"), ("another", "was not taken")):
         with pytest.raises(CollectFirstError, match=words):
             net.submit(asker, key, peer, 40.0)
+
+
+def test_a_full_log_is_refilled_in_50_rounds_though_its_link_has_got_worse():
+    late = []
+    for seed in range(20):
+        net = Net([(0, 1)], seed, loss=0.3, chatter=1.0)
+        for number in range(90):
+            outcome(net, *net.nodes, f"{number:036}", rounds=60)
+        net.loss, net.frames = 0.6, 8
+        net.wipe(net.nodes[1])
+        net.run(50)
+        late.append(net.missing())
+        net.run(50)
+        assert net.acks and not net.missing()
+    assert not any(late)
+
+
+def test_a_pair_that_is_full_leaves_room_for_others_and_takes_more_once_it_is_collected():
+    net = Net([(0, 1), (0, 2)], loss=0)
+    asker, peer, other = net.nodes
+    codes = [outcome(net, asker, peer, f"{number:036}") for number in range(45)]
+    assert codes == sorted(codes) and 30 < codes.index(3) < 45
+    assert (outcome(net, peer, asker, "a" * 36), outcome(net, asker, other, "b" * 36)) == (3, 0)
+    for node in asker, peer:
+        node.ledger.collected(node.ledger.uncollected()[1])
+    assert outcome(net, asker, peer, "c" * 36) == 0

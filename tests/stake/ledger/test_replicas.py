@@ -1,17 +1,20 @@
 """Second copies are made in time, overfill nobody, and go once they are not needed."""
 
+import math
 from contextlib import suppress
+from unittest.mock import patch
 
 import pytest
 
 from icestake.errors import CollectFirstError, LaterError
 from icestake.stake.ledger import records as wire
+from icestake.stake.ledger.backlog import Load
 from icestake.stake.ledger.records import FIRST_NOTICED
 from icestake.stake.ledger.senders import CLOSED
 from tests.stake.ledger.net import ROUND_S
 from tests.stake.ledger.test_disks import Flaky
 from tests.stake.ledger.test_ledger import TRIANGLE, with_history
-from tests.stake.ledger.test_season import DAY_ROUNDS, parted
+from tests.stake.ledger.test_season import DAY_ROUNDS, collect, parted
 
 CROSS = [(0, 1), (0, 2), (0, 3), (0, 4), (2, 5), (3, 6), (4, 7)]  # 0 is the only other neighbour of 2, 3 and 4
 
@@ -88,7 +91,9 @@ def test_a_submission_that_times_out_does_not_put_the_second_copy_off_and_gets_n
     assert elsewhere(net, readings, node, lost) and not elsewhere(net, {node.disk.find("timed out")}, node)
 
 
+@patch.object(Load, "link_limit_bytes", math.inf)
 def with_full_log(seed, tries, *refusals):
+    """All on one link, as release 0.9.0 could leave it."""
     net = with_history([(0, 1), (0, 2)], 1, seed=seed, loss=0.3)
     node, lost, _ = net.nodes
     for number in range(tries):
@@ -166,7 +171,6 @@ def test_a_submission_outlasts_the_death_of_one_end_and_a_wipe_of_the_other_an_h
     assert is_confirmed and "tape" in {reading.key for reading in left.disk}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="measured readings are copied only after 22 hours")
 def test_a_measured_reading_outlasts_the_death_of_one_end_and_a_wipe_of_the_other_two_hours_later():
     net = with_history(TRIANGLE, 10)
     left, dead, _ = net.nodes
@@ -175,3 +179,44 @@ def test_a_measured_reading_outlasts_the_death_of_one_end_and_a_wipe_of_the_othe
     net.wipe(left)
     net.run(50)
     assert elsewhere(net, readings, dead)
+
+
+def test_readings_that_only_one_folder_has_collected_are_still_protected():
+    """That folder is lost. One end dies, and the other loses its disk over a day later."""
+    net = with_history(TRIANGLE, 10)
+    dead, *others = net.nodes
+    readings = set(dead.held())
+    assert readings
+    for node in net.nodes:
+        collect(node)
+    dead.silent = True
+    net.run(DAY_ROUNDS + 50)
+    net.wipe(others[0])
+    assert readings <= {reading for node in others for reading in node.disk}
+
+
+@pytest.mark.parametrize("wait", range(0, 30, 5))
+def test_an_outage_brings_a_copy_within_120_rounds_that_takes_no_room_and_goes_when_it_ends(wait):
+    net = with_history([(0, 1), (0, 2), (2, 3)], 20, seed=wait)
+    node, out, keeper, beyond = net.nodes
+    net.run(100 + wait)
+    out.silent, fill = True, node.ledger.load.fill
+    net.run(120)
+    assert copies_on(keeper) == set(node.held(out)) and not copies_on(keeper) & set(beyond.disk)
+    assert node.ledger.load.fill == pytest.approx(fill, rel=0.1)
+    out.silent = False
+    net.run(100)
+    assert not any(map(copies_on, net.nodes)) and net.missing() == 0
+
+
+def test_copies_of_collected_readings_take_no_room_and_are_given_back():
+    net = with_history([(0, 1), (0, 2)], 100)
+    node, dead, keeper = net.nodes
+    collect(*net.nodes)
+    dead.silent = True
+    net.run(DAY_ROUNDS)
+    assert keeper.ledger.load.fill == node.ledger.load.fill == 0
+    for wiped in node, keeper:
+        net.wipe(wiped)
+        net.run(100)
+        assert set(dead.held()) <= set(wiped.disk) and not wiped.ledger.uncollected()[0]

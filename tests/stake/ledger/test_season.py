@@ -138,9 +138,9 @@ def parted(seed=0):
     q.neighbours.remove(p)
     p.ledger.copies.hears = lambda neighbour, other: neighbour == keeper.address
     link = set(p.held(q))
-    net.run(DAY_ROUNDS // 2)
+    net.run(50)
     assert not link & set(keeper.disk)
-    net.run(DAY_ROUNDS // 2 + 50)
+    net.run(DAY_ROUNDS)
     return net, link
 
 

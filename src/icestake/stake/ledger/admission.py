@@ -113,7 +113,7 @@ class Admission:
 
     def take_offer(self, entry: Entry, code: bytes, book: Log, now_s: float, may_be_acked: bool) -> Reply:
         """HELD if the stake that is asked may store it. It cannot refuse what an earlier life may have promised."""
-        reply = self._refused_here.get(code, self._judge(entry.reading, book, now_s))
+        reply = self._refused_here.get(code, self._judge(entry, book, now_s))
         if reply is Reply.HELD or may_be_acked:
             if entry.reading.key:
                 self._taken_bytes += rough_bytes(entry.reading)
@@ -153,7 +153,7 @@ class Admission:
         if is_too_large or not self._means.carries(reading):
             raise UserError(f"reading {reading.key!r} was not taken: this radio could not protect so long a key")
         # Until it is refilled, the other end may have this very reading to give back.
-        if (reply := self._judge(reading, book, now_s)) is not Reply.HELD:
+        if (reply := self._judge(Entry(reading.b, reading), book, now_s)) is not Reply.HELD:
             raise _refusal(reading, "this stake", reply if now_s >= self._refilled_s else Reply.LATER)
         if self._senders.fill_of(reading.b) >= CLOSED and reading.b not in self._maybe_collected:
             raise _refusal(reading, "the other stake", Reply.FULL if now_s >= self._refilled_s else Reply.LATER)
@@ -173,16 +173,18 @@ class Admission:
                 "are waiting for stakes that do not; submit it again later"
             )
 
-    def _judge(self, reading: Reading, book: Log, now_s: float) -> Reply:
-        size, limit = rough_bytes(reading), self._load.limit_bytes
+    def _judge(self, entry: Entry, book: Log, now_s: float) -> Reply:
+        size, limit = rough_bytes(entry.reading), self._load.limit_bytes
         if self._load.is_counting:
             return Reply.LATER
         if self._load.obstacle:
             return Reply.FULL
         after = book.debt_bytes + book.waiting_bytes + size
-        if not reading.key:
+        if not entry.reading.key:
             has_room = after - size < limit and self._load.fill < 1.0
             return Reply.HELD if has_room else Reply.FULL  # it then says so
+        if book.owed_bytes(entry.peer) + size > self._load.link_limit_bytes:
+            return Reply.FULL
         if after > CLOSED * limit:
             return Reply.FULL if after > CLOSED * self._load.lasting_limit_bytes else Reply.LATER
         is_over = self._taken_bytes and self._taken_bytes + size > (1 - CLOSED) * limit

@@ -11,6 +11,7 @@ from icestake.stake.ledger.capacity import (
     LAST_QUARTER_S,
     LAST_QUARTER_SHARE,
     REFILL_ROUNDS,
+    WORST_LOSS,
     Means,
 )
 from icestake.stake.ledger.delivery import Delivery
@@ -136,6 +137,11 @@ class Load:
     def fill_with(self, peer: int) -> float:
         """Of the fuller end of a link."""
         return max(self.fill, self._senders.fill_of(peer))
+
+    @property
+    def link_limit_bytes(self) -> float:
+        """Up to which one link takes submissions. One message's worth needs no more tries than one reading does."""
+        return max(self.rated_limit_bytes * (1.0 - WORST_LOSS) / (1.0 - self._means.loss), self._means.max_room)
 
     @property
     def has_air_for_all(self) -> bool:

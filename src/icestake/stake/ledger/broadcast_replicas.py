@@ -1,4 +1,4 @@
-"""Spare copies, for readings that one lost stake has left at a single end: they go to every stake for some hops around.
+"""Spare copies, for readings that one lost stake has left at a single end: they go to every stake that has room.
 
 One keeper can be wiped along with that end. A broadcast reaches dozens of disks for the same bytes, so spares name no
 addressee and get no answer. As in Trickle (RFC 6206), a stake says one only until it has been said a few times in its
@@ -15,18 +15,19 @@ from itertools import groupby
 from operator import attrgetter
 
 from icestake.stake.ledger import records as wire
-from icestake.stake.ledger.capacity import BULK_ROUNDS, Means
+from icestake.stake.ledger.capacity import BULK_ROUNDS, MOST_TRIES, Means
 from icestake.stake.ledger.disk import Changes, Disk, Entry, log_order
 from icestake.stake.ledger.packing import rough_bytes
 from icestake.stake.ledger.senders import Senders
 from icestake.stake.ports import ADDRESS_BYTES, Reading
 
-RELAYS, RELAYS_AGAIN = 24, 4  # by stakes to which they are new: from the end, and after a restart
+RELAYS, RELAYS_AGAIN = 255, 4  # by stakes to which they are new: from the end, and after a restart
 SAYINGS = 3
 BYTES_SHARE, CREDIT_ROUNDS = 2 / 3, 5  # of a stake's, at most; one that slept may catch up on so many rounds
 YIELD_ROUNDS = 10  # to the refills and beliefs that follow a restart
 MOST_LIMITS = 4  # a stake takes spares up to so many times its limit, over the root of the hops that they have come
 FAR_HOPS = 9  # any further count as so many
+DISTRICT_HOPS, DISTANT_LIMITS = 25, 0.5  # from beyond the first, only a stake that holds under the second takes them
 WORTHWHILE_ROOM = 64
 
 _Ends = tuple[int, int]
@@ -47,6 +48,7 @@ class Spares:
         self._own, self._disk, self._senders, self._means, self._round_s = own_address, disk, senders, means, round_s
         self._times_s: dict[tuple[int, int, str], array[float]] = {}  # of those held, in order, by ends and key
         self._held_bytes = 0.0
+        self._distant_bytes = 0.0  # of those, what this life took from beyond the district. It displaces no others
         self._unsaid: dict[_Ends, _Unsaid] = {}  # in the order of saying
         self._last_heard: Sequence[wire.Spare] = ()  # held so that `wire` need not unpack them for the next hearer
         self._note(entry.reading for entry in disk.log(own_address))
@@ -71,10 +73,11 @@ class Spares:
             ends = _ends(readings[0])
             if (unsaid := self._unsaid.get(ends)) and relays <= unsaid.relays:
                 self._count(ends, readings)
-            hops = 1 if self._is_near(ends) else min(max(RELAYS - relays, 1) + 1, FAR_HOPS)
-            if self._held_bytes < MOST_LIMITS / math.sqrt(hops) * BULK_ROUNDS * self._means.delivered_bytes:
-                new |= dict.fromkeys(self._lacking(readings), min(relays, RELAYS))
+            if self._has_room(self._hops(ends, relays)):
+                new |= dict.fromkeys(self._lacking(readings), relays)
         stored = self._store(new)
+        distant = (each for each in stored if self._hops(_ends(each), new[each]) > DISTRICT_HOPS)
+        self._distant_bytes += sum(map(rough_bytes, distant))
         for relays in sorted({new[each] - 1 for each in stored} - {-1}):
             self._plan([each for each in stored if new[each] == relays + 1], relays, SAYINGS - 1, now_s)
 
@@ -92,7 +95,8 @@ class Spares:
             if not times_s:
                 del self._times_s[_series(reading)]
             self._held_bytes -= rough_bytes(reading)
-            self._count(_ends(reading), [reading], SAYINGS)
+            self._count(_ends(reading), [reading], MOST_TRIES)
+        self._distant_bytes = min(self._distant_bytes, self._held_bytes)
 
     @property
     def least_room(self) -> int:
@@ -107,7 +111,7 @@ class Spares:
             readings = [reading for reading, times in unsaid.times.items() if times == most]
             record, count = wire.pack_spare(unsaid.relays, readings, room - len(section))
             if not (count or section) and room >= self._means.max_room - wire.STAMP_BYTES - 1:
-                self._count(ends, readings[:1], SAYINGS)  # no frame of this radio holds it
+                self._count(ends, readings[:1], MOST_TRIES)  # no frame of this radio holds it
             if not count:
                 break
             section += record
@@ -117,6 +121,16 @@ class Spares:
             rounds = (len(section) + self._means.frame_bytes) / (BYTES_SHARE * self._means.round_bytes)
             self.due_s = max(self.due_s, now_s - CREDIT_ROUNDS * self._round_s) + rounds * self._round_s
         return section
+
+    def _hops(self, ends: _Ends, relays: int) -> int:
+        """How far they have come. Those that are said again do not tell."""
+        return 1 if self._is_near(ends) else FAR_HOPS if relays <= RELAYS_AGAIN else max(RELAYS - relays, 1) + 1
+
+    def _has_room(self, hops: int) -> bool:
+        limit_bytes = BULK_ROUNDS * self._means.delivered_bytes
+        if hops > DISTRICT_HOPS:
+            return self._held_bytes < DISTANT_LIMITS * limit_bytes
+        return self._held_bytes - self._distant_bytes < MOST_LIMITS / math.sqrt(min(hops, FAR_HOPS)) * limit_bytes
 
     def _store(self, readings: Iterable[Reading]) -> list[Reading]:
         new = list({log_order(each): each for each in self._lacking(readings)}.values())
@@ -136,6 +150,9 @@ class Spares:
             self._held_bytes += rough_bytes(reading)
 
     def _plan(self, readings: Iterable[Reading], relays: int, times: int, from_s: float) -> None:
+        """Where few can pass them on, as in a single file, they are said until one has surely heard them."""
+        if (onward := len(self._senders.lives) - 1) > 0:
+            times = max(times, math.ceil(self._means.tries / onward))
         if ordered := sorted(readings, key=log_order, reverse=True):
             for reading in ordered:
                 unsaid = self._unsaid.setdefault(_ends(reading), _Unsaid(relays, {}))

@@ -28,6 +28,7 @@ BATCH_ROUNDS = 12  # a stake saves up for a fuller frame this long at most
 LEAST_ROOM = 32  # holds any record but a submitted reading with a long key, or a copy
 ALL_LOST = 1e-5  # the accepted chance that every try is lost
 MOST_TRIES = 20
+WORST_LOSS = 0.75  # one link's log is sized for it, whatever the data sheet says, since a link can get worse
 SCARCE_ROUNDS = 10  # a radio is scarce if paying for them takes longer
 COLLIDING_S = 0.4  # where frames collide, longer ones rarely get through a crowd ...
 UNCOLLIDED = 0.34  # ... and of these, this share does

@@ -149,7 +149,8 @@ class Exchange:
         if emptied or wire.BATCH_BYTES + sum(rough_bytes(entry.reading) for entry in entries) <= UNASKED_BYTES:
             self._owe_only(link, entries, now_s)
         elif self._means.is_cramped:  # a cursor and its reply would take two more legs than the readings do
-            self._owe_only(link, [entry for entry in entries if not entry.collected], now_s)
+            uncollected, lacking = (entry for entry in entries if not entry.collected), set(link.refill)
+            self._owe_only(link, sorted(uncollected, key=lambda entry: entry.reading in lacking), now_s)
             if any(entry.collected for entry in entries):
                 self._ask(link, entries, is_reply=False)
         else:
@@ -216,15 +217,15 @@ class Exchange:
         return result
 
     def save_refills(self) -> None:
-        if not (self.is_stuck or self._means.shared_bps):
+        if not self.is_stuck:
             self._unfinished.save(self.outbox.links.values())
 
     def _resume(self) -> None:
-        """Takes up what an earlier life had yet to deliver."""
+        """Takes up what an earlier life had yet to deliver. Where frames collide, the crowd's hush begins again."""
         self._send_new(self._unconfirmed(), self._booted_s, Cargo.REOFFER)
         for peer, waited_s, names in self._unfinished.found(self._booted_s):
             if lacking := [entry for entry in self._shared_log(peer) if cursor.name_of(entry.reading) in names]:
-                self.outbox.doubt(self.outbox.link(peer), self._booted_s, waited_s)
+                self.outbox.doubt(self.outbox.link(peer), self._booted_s, 0.0 if self._means.shared_bps else waited_s)
                 self.outbox.owe(peer, self._cargoes(lacking), self._booted_s)
 
     def _unconfirmed(self, peer: int | None = None) -> list[Entry]:

@@ -43,6 +43,7 @@ class Log:
         self.tallies: dict[int, Tally] = {}
         self.copies_changed = 0  # counts the copies and submissions that have been found, entered, dropped or collected
         self.covered: frozenset[int] = frozenset()  # peers out of reach, whose logs have a second copy
+        self.lodged: frozenset[int] = frozenset()  # peers that are missing, whose logs have one too, but no spares yet
         self.unkept: frozenset[int] = frozenset()  # those of them for some of whose readings no keeper had room
         self.surplus: set[tuple[int, Reading]] = set()  # copies that are about to be released
         self.debt_bytes = 0.0  # what it would take to refill every other peer with what is not collected
@@ -185,8 +186,13 @@ class Log:
 
     def debts(self) -> dict[int, float]:
         """By peer, the bytes of its refill."""
-        moved = self.covered - self.unkept
+        moved = (self.covered | self.lodged) - self.unkept
         return {peer: refill_bytes(each.size_bytes) for peer, each in self.tallies.items() if peer not in moved}
+
+    def owed_bytes(self, peer: int) -> float:
+        """Of one peer's uncollected log, with what waits for the next commit."""
+        waiting = (each.reading for each in self.waiting if each.peer == peer and not each.collected)
+        return self.tallies.get(peer, Tally()).size_bytes + sum(map(rough_bytes, waiting))
 
     def commit(self, evidence_s: float | None, slots: Sequence[tuple[str, bytes]] = ()) -> Changes | None:
         """Syncs the changes, if they are due. If the disk raises, they go on waiting. Call `recount` afterwards."""

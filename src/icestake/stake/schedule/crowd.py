@@ -30,7 +30,7 @@ class Crowd:
     """A bystander is a stake that was refused as a peer and owes the ledger no answer or sign of life.
 
     Its frames are opened only if they name this stake, carry spares or show a new life or spacing. Every bystander is
-    heard afresh when a place among the peers may be open, and once in each census of the air.
+    heard afresh when a place among the peers may be open, in each census of the air, and when the ledger looks.
     """
 
     def __init__(self, neighbours: Neighbours, ledger: Ledger, opens_all: bool = False) -> None:
@@ -38,7 +38,7 @@ class Crowd:
         self._opens_all = opens_all
         self._neighbours, self._ledger, self._tag = neighbours, ledger, tag(neighbours.address)
         self._lives: dict[bytes, bytes] = {}  # of the bystanders, after their format byte, by their addresses
-        self._rankings = 0
+        self._turn = 0, ledger.copies.looked_s
 
     def pass_over(self, sender: int, spacing: int) -> None:
         """Takes a stake that was refused as a peer, once the ledger has heard its frame.
@@ -60,8 +60,9 @@ class Crowd:
         neighbours, lives, own_tag = self._neighbours, self._lives, self._tag
         if self._opens_all or not neighbours.crowded:
             return frames
-        if neighbours.rankings != self._rankings or neighbours.turns(CENSUS_ROUNDS) or neighbours.vacancy(now_s):
-            self._rankings = neighbours.rankings
+        turn = neighbours.rankings, self._ledger.copies.looked_s
+        if turn != self._turn or neighbours.turns(CENSUS_ROUNDS) or neighbours.vacancy(now_s):
+            self._turn = turn
             lives.clear()
         self.expect((*self._ledger.awaited, *self._ledger.senders.unheard, *self._ledger.copies.partners))
         kept = [
