@@ -7,7 +7,7 @@ from scipy.io import netcdf_file
 
 from icestake.errors import UserError
 from icestake.field.plan import Outline
-from icestake.field.plan.surface import elevation_m, velocity
+from icestake.field.plan.surface import elevation_m, measured_elevation_m, velocity
 
 UTM = CRS.from_epsg(32622)
 X0, Y0 = 620_000, 7_670_000  # in West Greenland, where the polar grid is turned against UTM
@@ -234,3 +234,12 @@ def test_bands_that_are_named_eastward_and_northward_do_not_follow_the_grid(tmp_
     polar = stating(raster(tmp_path / "a.tif", "EPSG:3413", lambda *_: 30, lambda *_: 40), descriptions=names)
     in_degrees = raster(tmp_path / "b.tif", "EPSG:4326", lambda *_: 30, lambda *_: 40)
     assert np.allclose(*(velocity([each], OUTLINE, XY, days=1)[0] for each in (polar, in_degrees)), atol=0.05)
+
+
+def test_the_pyramids_of_an_older_raster_of_that_name_are_not_read(tmp_path):
+    old = raster(tmp_path / "old.tif", UTM, lambda *_: 100, cells=2400)
+    with rasterio.Env(TIFF_USE_OVR=True), rasterio.open(old, "r+") as file:
+        file.build_overviews([2])
+    new = raster(tmp_path / "z.tif", UTM, slope, cells=2400)
+    (tmp_path / "old.tif.ovr").rename(tmp_path / "z.tif.ovr")
+    assert np.nanmax(np.abs(measured_elevation_m(new, OUTLINE, XY, 10.0, 300) - slope(*XY.T))) < 0.15

@@ -152,6 +152,7 @@ def _crs_of(band: _Band, outline: Outline) -> CRS:
 
 def _cells(file: Path, band: _Band, column: str, crs: CRS, outline: Outline, side: int, keep_voids: bool) -> np.ndarray:
     """Rows of x, y and value. In degrees, the outline may lie a turn to either side, or at both edges."""
+    import rasterio
     from rasterio.windows import Window
 
     raster, pieces = band.raster, []
@@ -164,7 +165,8 @@ def _cells(file: Path, band: _Band, column: str, crs: CRS, outline: Outline, sid
         span = np.clip(np.ceil(corners.max(axis=1)) + 2, 0, size) - low
         if (span > 0).all():
             width, height = np.minimum(span, side).astype(int)
-            cells = raster.read(band.number, window=Window(*low, *span), out_shape=(height, width), masked=True)
+            with rasterio.open(raster.name, OVERVIEW_LEVEL="NONE") as own:  # pyramids may be an older file's
+                cells = own.read(band.number, window=Window(*low, *span), out_shape=(height, width), masked=True)
             if keep_voids and (span > side).any():
                 cells[_voids(band, column, low.astype(int), span.astype(int), width, height)] = np.ma.masked
             down, along = np.mgrid[-1 : height + 1, -1 : width + 1].reshape(2, -1) + 0.5
