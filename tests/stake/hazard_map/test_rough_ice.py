@@ -17,6 +17,10 @@ CELL_M, SEEDS = MODEL.range_m / 4, range(20)
 
 
 def raises(m_per_day, seed, is_warned):
+    return bool(watched(m_per_day, seed, is_warned)[0].standing)
+
+
+def watched(m_per_day, seed, is_warned=False, ice_m_per_day=0.0):
     """`m_per_day` gives the speed along x, from x in metres."""
     rng, alarms = np.random.default_rng(seed), Alarms()
     places = RING * np.exp(1j * rng.uniform(0, 7)) + rng.uniform(-4, 4, (12, 2)) @ (1, 1j)
@@ -29,8 +33,8 @@ def raises(m_per_day, seed, is_warned):
         watch.take([Reading(OWN, peer, day * DAY_S, m, "", 12, 39600, 39600) for peer, m in enumerate(ranges_m)], now_s)
         if is_warned:
             watch.hear(now_s, BESIDE_A_CRACK)
-        watch.look(now_s, HERE, 0.0)
-    return bool(alarms.standing)
+        watch.look(now_s, HERE, ice_m_per_day / DAY_S)
+    return alarms, watch
 
 
 def test_the_edge_of_a_band_of_stretching_ice_is_seldom_a_crack():
@@ -44,3 +48,14 @@ def test_an_alarm_does_not_spread_through_evenly_stretching_ice():
 @pytest.mark.parametrize("is_warned", [False, True])
 def test_a_crack_of_the_same_rate_is_still_found(is_warned):
     assert sum(raises(lambda x: 0.07 * (x > 20), seed, is_warned) for seed in SEEDS) >= 19
+
+
+@pytest.mark.parametrize(("width_m", "ice_m_per_day"), [(1, 0), (2, 2)])
+def test_a_crack_that_is_too_slow_for_an_alarm_is_barred_once_it_is_wide(width_m, ice_m_per_day):
+    seen = (watched(lambda x: width_m / 60 * (x > 20), seed, False, ice_m_per_day) for seed in SEEDS)
+    assert sum(bool(alarms.standing or watch.slipped) for alarms, watch in seen) >= 19
+
+
+@pytest.mark.parametrize("m_per_day", [lambda x: 0.0003 * np.maximum(x - 10, 0), lambda x: 0.0003 * x])
+def test_sound_ice_that_stretches_as_far_is_seldom_barred(m_per_day):
+    assert sum(bool(watched(m_per_day, seed)[1].slipped) for seed in SEEDS) <= 2

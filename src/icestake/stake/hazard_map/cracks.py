@@ -45,6 +45,7 @@ from icestake.stake.radio.neighbours import ABSENT_ROUNDS, MAX_PEERS, MAX_STRAYS
 LOOK_S = 7200.0
 LEAST_M_PER_S = 0.02 / DAY_S
 ROUGH_SHARE = 0.05  # of the ice's speed: sound ice bends enough to mimic a slower opening
+WIDE_M = 0.6  # a crack that has opened so far is barred, however slowly it did
 EASED = 0.5  # of the least rate: a link that surely grows faster has not closed
 CLOSED_M, CLOSED_SIGMAS = 0.5, 2.5  # nor has one that is longer than before by more than both
 MOST_LINKS = MAX_PEERS + MAX_STRAYS
@@ -80,7 +81,8 @@ class CrackWatch:
         self._excused_s: dict[int, float] = {}  # ... and until when their links' steps therefore count for nothing
         self._denied: set[int] = set()  # those to be told the same of this stake
         self._suspected: dict[int, int] = {}  # links that wait for their far end's word, and how many change with each
-        self.slipped: set[int] = set()  # links beside a known crack that it seems to cross too. They raise no alarm
+        self.slipped: set[int] = set()  # links that a crack seems to cross. They are barred, but raise no alarm
+        self._parted: set[int] = set()  # those of them that all their growth shows, as of the last look
         self._has_past = False  # the logs may hold readings that no look has seen
         self._warned_s = -math.inf  # until then
         self._look_s = self._voting_s = self.due_s = 0.0
@@ -167,6 +169,7 @@ class CrackWatch:
             found = self._widening(offsets, least, now_s < self._warned_s) | found
             found = {each: from_m for each, from_m in found.items() if not self._has_stepped_back(each, from_m)}
             self._suspected = self._breaking(offsets, least, now_s < self._warned_s)
+            self._parted = self._wide_apart(offsets)
             self._look_s = now_s + (SOON_ROUNDS * self._model.round_s if self._has_past else LOOK_S)
         torn, moves = tears.torn(self._histories, offsets, self._neighbours, self._model, now_s)
         before = set(self._closed_m)
@@ -186,6 +189,7 @@ class CrackWatch:
             self._alarms.set(address, "opening", address in self._closed_m)
         self._save()
         self.slipped = self._slipped(offsets) if self._closed_m or now_s < self._warned_s else set()
+        self.slipped |= self._parted - self._closed_m.keys()
         self.due_s = now_s if now_s < self._voting_s else self._look_s
         return bool(self._suspected.keys() - suspected - self._closed_m.keys())
 
@@ -197,6 +201,19 @@ class CrackWatch:
             return set()
         least_m = max(2 * self._closed_within_m, median_low(changes_m.values()) / RIGID_SHARE)
         return {each for each in changes_m.keys() & offsets.keys() if changes_m[each] > least_m}
+
+    def _wide_apart(self, offsets: dict[int, complex]) -> set[int]:
+        """The links across a crack that is too slow for an alarm, and has become wide all the same."""
+        rated = ((each, self._histories[each].whole_rate()) for each in offsets if each in self._histories)
+        links = [(each, offsets[each], *whole) for each, whole in rated if whole]
+        grown = sum(rate * span_s > WIDE_M / 2 for _, _, rate, _, span_s in links)
+        if len(links) < FEWEST_LINKS or grown < FEWEST_ACROSS:
+            return set()
+        addresses, bearings, rates, sigmas, spans_s = map(np.array, zip(*links, strict=True))
+        across = crack(bearings, rates, sigmas, least := WIDE_M / float(np.median(spans_s)))
+        return (
+            set(addresses[across].tolist()) if across.any() and is_sharp(bearings, rates, sigmas, least, 0) else set()
+        )
 
     def _still_open(self) -> dict[int, float]:
         """Those of the links that it was reminded of whose ranges have not returned."""

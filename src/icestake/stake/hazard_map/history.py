@@ -16,6 +16,7 @@ MEMORY_S = 5 * DAY_S
 WILD_SIGMAS, STEP_SIGMAS = 5.0, 3.0
 FEWEST_RESULTS = 3
 MOST_STEPS = 16
+BASE_RESULTS = 20  # their mean is the range from which a link's whole growth is counted
 _UNSETTLED = 3  # the newest readings, among which one from the other end may yet arrive
 
 
@@ -53,11 +54,12 @@ def _repeats(step: Step, last: Step) -> bool:
 class _Trend:
     """A line through one link's readings that forgets them over days."""
 
-    __slots__ = ("count", "mean_m", "mean_s", "moment", "newest_s", "spread")
+    __slots__ = ("base", "count", "mean_m", "mean_s", "moment", "newest_s", "spread")
 
     def __init__(self) -> None:
         self.count = self.mean_s = self.mean_m = self.spread = self.moment = 0.0
         self.newest_s = -math.inf
+        self.base: tuple[float, float] | None = None  # the time and range at which it began, which it does not forget
 
     def take(self, reading: Reading, link: LinkRange, noise_m: float) -> None:
         """Wild readings are left out, and a step begins a new line."""
@@ -67,12 +69,14 @@ class _Trend:
         late_s, long_m = reading.t_s - self.mean_s, reading.range_m - self.mean_m
         slack = 1 + late_s**2 / self.spread if self.spread else math.inf
         if self.spread and (long_m - late_s * self.moment / self.spread) ** 2 > slack * (WILD_SIGMAS * noise_m) ** 2:
-            kept = 0.0
+            kept, self.base = 0.0, None
         self.count = kept * self.count + reading.count
         share = reading.count / self.count
         self.spread = kept * self.spread + reading.count * (1 - share) * late_s**2
         self.moment = kept * self.moment + reading.count * (1 - share) * late_s * long_m
         self.mean_s, self.mean_m = self.mean_s + share * late_s, self.mean_m + share * long_m
+        if self.base is None and self.count >= BASE_RESULTS:
+            self.base = self.mean_s, self.mean_m
 
 
 class History:
@@ -117,6 +121,16 @@ class History:
         """The newest of them. The filter would take part of a small step for a rate."""
         by_s, newest = self.steps[-1].by_s if self.steps else -math.inf, readings[-KEPT_READINGS:]
         return [each for each in newest if each.last_s >= by_s] or newest
+
+    def whole_rate(self) -> tuple[float, float, float] | None:
+        """The mean rate since its trend began, its error, and that time. None while the trend still remembers it."""
+        trend = self._trend
+        if not (trend.base and trend.spread) or (span_s := trend.newest_s - trend.base[0]) < MEMORY_S:
+            return None
+        late_s = trend.newest_s - trend.mean_s
+        grown_m = trend.mean_m + late_s * trend.moment / trend.spread - trend.base[1]
+        sigma_m = noise_m(self._model) * math.sqrt(1 / BASE_RESULTS + 1 / trend.count + late_s**2 / trend.spread)
+        return grown_m / span_s, sigma_m / span_s, span_s
 
     def rates(self) -> list[tuple[float, float]]:
         """The latest rate and the trend's, with their errors, as far as there are any."""
