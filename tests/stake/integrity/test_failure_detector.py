@@ -183,7 +183,6 @@ def test_a_cut_outlives_a_restart_but_not_a_replanting(was_moved):
     assert {kind for _, kind in standing} == {"cut"} and alarms.standing == (set() if was_moved else standing)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with no link left, it does not know that it was moved")
 def test_a_stake_that_is_replanted_far_off_does_not_call_its_old_neighbours_lost():
     places = {f"{n}": complex(35 * n, 60 * (n % 2)) for n in range(14)}
     net = Net(places, gps=("1", "2", "11", "12")).run(30)

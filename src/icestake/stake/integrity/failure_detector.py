@@ -125,6 +125,7 @@ class FailureDetector:
         self._wake_s = math.inf  # for its cases
         self.quiet: dict[int, tuple[float, float]] = {}  # by address: when each would be suspect with another, or alone
         self.is_unranged: Callable[[int], bool] | None = None  # by address. Set where questions jam the common window
+        self._is_among_strangers = True  # it has heard no neighbour of an earlier life
         self._answers = 0  # that it still owes to questions about itself
         self._has_news = False  # for the radio or the record
         self._named: dict[str, dict[int, int]] = {kind: {} for kind in _KINDS}  # the alarms' addresses
@@ -238,6 +239,7 @@ class FailureDetector:
             if self._heartbeats.take(watch.sender, message):
                 self._clear_s = heard_s
             watch.heard_s, watch.paused_s, watch.excused_s, watch.excuses = heard_s, 0.0, -math.inf, 0
+            self._is_among_strangers &= not watch.is_awaited
             watch.is_awaited = watch.is_wanted = watch.is_long_gone = False
         if tag in self._lost:
             self._say(tag, HEARD)
@@ -476,6 +478,8 @@ class FailureDetector:
 
     def _is_proven(self, watch: _Watch, case: _Case) -> bool:
         """Each other witness, and each other missing stake, is one more dead link. Outages that last long are rare."""
+        if watch.is_awaited and self._is_among_strangers and not case.witnesses:  # it may be this stake that has left
+            return False
         radio = self._model.sheet.radio
         outage_s = max(radio.outage_mean_s * (radio.outage_share > 0), ABSENT * self._beat_s)
         lasts = 1.0 if case.may_have_left else math.exp((watch.heard_s - self._now_s) / outage_s)
