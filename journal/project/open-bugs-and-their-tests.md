@@ -24,11 +24,8 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K10 | a bar is left behind | `where_the_old_speed_would_have_had_them` | |
 | K126's rest | a backup revives an inspection of 0.9.0 | `older_than_the_register` | |
 | K11 | a handheld and a slow crevasse | `30_cm_wide` | |
-| K1 | a new handheld after a wipe | `whose_district_was_wiped` | |
-| K2 | a bar drawn without places | `stakes_without_places_drew` | |
 | K12 | a slipping crack | none | |
 | K13 | restarts behind an outage | none | |
-| K14 | a running move on a handheld | `off_the_map_within_three_rounds` | |
 | ice-6 | a new stake on clear ground | `as_soon_as_check_asks` | |
 | K15 | a stake that was never heard | `in_an_uneven_layout` | |
 | K16 | a shared offset on thin ground | `mislead_nobody_on_thin_ground` | |
@@ -83,7 +80,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K51, K151 | handhelds and inspections; stored outlines | none | |
 | K52 | false `opening` | `seldom_raises_the_whole_detector`, `at_the_edge_leave_no_gap`, `raise_no_opening` | |
 | K53 | false `cut` | `on_batteries_raises_no_cut` | |
-| K54 | false `lost` | `a_storm_names_no_stake`, `its_old_neighbours_lost` | |
+| K54 | false `lost` | `a_storm_names_no_stake` | |
 | K55 | false `moved` | `peers_are_moved_while_running` | |
 | K56 | few receivers | `no_more_doubt_than_many`, `on_one_link_still_counts`, `when_ranges_end`, `the_real_mesh` | |
 | K57 | two wrong receivers | `two_receivers_of_eight` | |
@@ -167,6 +164,3 @@ An independent tester (a model) replayed all 90 on commit 8da9378b. These did no
 
 ## Also open
 
-- A stake that is moved while off and cannot range: `test_a_replanted_stake_that_cannot_range_is_not_on_clear_ground`.
-- A dead stake's bar spreads after a restart of all, from 6 ha of clear ground to 0.9. Its witnesses seem to forget its place. No test.
-- `Lookout.bar_newcomer` takes a restarted peer for a new stake, and bars its ring for nothing. No test.

@@ -16,7 +16,6 @@ from tests.field.zones.test_inspections import gap_run, inspect, open_m
 from tests.office.surveys import X, Y, grid, losing, route, rows_of
 from tests.office.test_lease import gapped
 from tests.open_bugs.marks import expect_failure
-from tests.stake.hazard_map.test_cracks import LINE, Glacier, crash, move
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
 
@@ -64,16 +63,6 @@ def test_the_office_bars_a_gap_within_the_hour_though_its_news_is_held_up(tmp_pa
     assert (route(run, 1, 6.5), route(run / "office", 1, 2)) == (1, 0)
     expect_failure(request, "the office's lease on clear ground lasts 2.5 hours")
     assert route(run / "office", 1, 6.5) == 1
-
-
-def test_a_new_handheld_bars_a_gap_whose_district_was_wiped_while_all_other_stakes_restarted(tmp_path, request):
-    """Only stakes over two ranges east of it keep their disks."""
-    near, far = {"box": [-99, -99, 400, 999]}, {"box": [400, -99, 999, 999]}
-    faults = [move([3, 0], hour=1), crash(2, "empty", near), crash(2, "keep", far)]
-    glacier = Glacier(tmp_path, 4.2, faults, on_h=3, columns=12)
-    assert not Survey([glacier.run]).at().ground().clear.intersection(LINE).length
-    expect_failure(request, "stakes further off hold a crevasse's bar only in memory")
-    assert not any(clear.intersection(LINE).length for clear in glacier.clear(3))
 
 
 def test_a_third_of_the_stakes_in_new_holes_1_m_from_the_old_are_no_crevasse(request):

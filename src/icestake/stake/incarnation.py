@@ -114,7 +114,9 @@ class Incarnation:
         restarted_s = now_s if now_s >= FIRST_BOOT_ROUNDS * model.round_s else None
         new_until_s = new_disk_until_s(disk, restarted_s if ledger.evidence_s is None else None)
         unheard = self._failure_detector.unheard
-        self._mapper = Mapper(neighbours, alarms, budget, disk, model, seed, "map" not in without, new_until_s, unheard)
+        self._mapper = Mapper(
+            neighbours, alarms, budget, disk, model, seed, "map" not in without, new_until_s, unheard, move is not None
+        )
         if timetable and takes_turns(model):
             self._mapper.lease.silence.keep_turns(tag_of(own), part_of)
         self._unranged = UnrangedLinks(neighbours, alarms, model, self._failure_detector.sought)
@@ -176,6 +178,8 @@ class Incarnation:
             self._mapper.lease.is_check_asked = False
             self._ranger.stir(now_s)
             gear.stir(ON_ERRAND)
+        if self._ranger.follow_lease(self._mapper.lease.wants_ranges(now_s)):
+            gear.stir(ON_ERRAND)
         if self._timetable and self._timetable.must_speak:
             gear.stir(ON_ERRAND)
         clock.refill(self._budget)  # asleep too: the map's frames do not wait for a beat
@@ -208,6 +212,8 @@ class Incarnation:
             self._alarms.set(self._address, "speed", anchors.station.speedometer.alarm)
         neighbours.note_silence(now_s)
         self._heard = is_live and (bool(fixes) or any(each.sender in neighbours.peers for each in self._messages))
+        if self._mapper.lease.is_held(now_s):
+            self._ranger.probe_too(self._mapper.to_range(now_s), now_s)
         is_ready = self._timetable.is_ready if self._timetable else None
         return self._ranger.choose(now_s, self._framer.has_gps, clock.may_date, is_ready)
 
@@ -270,6 +276,9 @@ class Incarnation:
     def _take_ranges(self, now_s: float, ranges_m: Sequence[float | None]) -> None:
         has_readings = self._ranger.take(now_s, ranges_m, self._reception.seat)
         self.displacement.take(now_s, self._ranger.results)
+        if self._mapper.lease.is_held(now_s):
+            asked, _ = self._ranger.exchanges
+            self._mapper.spot_checks.take(now_s, asked, self._ranger.results, self._unranged.failing())
         self._follow_failed_exchanges(now_s)
         for peer, _ in self._ranger.results if self._gear.is_pulsing or self._is_on_battery else ():
             self._failure_detector.note_answer(peer.address, now_s)

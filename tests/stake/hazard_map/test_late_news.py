@@ -96,6 +96,16 @@ def test_stakes_that_are_moved_while_running_are_off_the_map_within_30_rounds(tm
     assert shown[20] and not any(shown[51:])
 
 
+def test_a_stake_that_is_moved_while_running_is_off_the_map_within_three_rounds(tmp_path):
+    shown = []
+    for seed in range(1, 4):
+        folder = run(tmp_path / str(seed), [MOVED[0] | {"select": {"ids": ["s15"]}}], 135, seed=seed)
+        rows = read_handhelds([folder])["team"]
+        shown.append([shapely.from_wkb(row["clear"]).contains(shapely.Point(175, 55)) for row in rows])
+    assert any(each[20] for each in shown)
+    assert not any(each[24] for each in shown)
+
+
 def test_a_listener_of_a_crowd_that_restarts_as_it_falls_silent_is_off_the_map_in_time(tmp_path):
     stakes = [
         {"x": 22 * i + 11 * (j % 2), "y": 19 * j, "gps": int(i in (0, 6) and j in (0, 3, 6))}

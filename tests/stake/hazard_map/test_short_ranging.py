@@ -52,3 +52,10 @@ def test_a_lone_link_is_cut_only_if_it_is_heard_after_six_failures(heard_after, 
         if tries == heard_after:
             peers[0].heard_s = peers[0].arrived_s = tries * 60 + 30
     assert alarms.set.called == is_cut
+
+
+def test_a_handheld_does_not_show_a_gap_that_opens_while_all_ranging_is_out(tmp_path):
+    outage = {"kind": "ranging_outage", "start_s": 2 * HOUR_S, "select": {"all": True}}
+    glacier = Glacier(tmp_path, 2.7, [outage, move([3, 0])], columns=6)
+    assert glacier.clear(1, 2)[-1].intersection(LINE).length > 100
+    assert not any(clear.intersection(LINE).length for clear in glacier.clear(2.5))

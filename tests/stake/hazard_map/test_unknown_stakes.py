@@ -1,5 +1,7 @@
 """Whole stakes, among which stands one that the map's words say nothing of."""
 
+import random
+
 import pytest
 import shapely
 
@@ -50,3 +52,17 @@ def test_stakes_that_restart_draw_no_ground_over_a_neighbour_that_has_fallen_sil
     restart = {"kind": "crash", "start_s": 150 * 60, "duration_s": 60, "select": {"all": True}}
     clear = clear_rounds(tmp_path, 220, [silence, restart])
     assert 148 in clear and max(clear) < 155
+
+
+def test_an_unusable_stake_that_could_pay_for_no_word_is_not_on_clear_ground(tmp_path):
+    """It is s6, and its link to s11 is dead."""
+    dice, receivers = random.Random(14), {(0, 0), (0, 4), (2, 0), (1, 2), (4, 0), (4, 4)}
+    stakes = [
+        {"x": 45 * i + dice.uniform(-5, 5), "y": 45 * j + dice.uniform(-5, 5), "gps": int((i, j) in receivers)}
+        for i in range(5)
+        for j in range(5)
+    ]
+    keys = {"handheld": [{"id": "team", "x": 25, "y": 65, "at_s": 4800}], "gps": {"sigma_m": 0.1, "bias_sigma_m": 0.05}}
+    run_sim(load_scenario(write(tmp_path, stakes, {}, duration_s=6000, seed=14, **keys)), tmp_path / "run", 1)
+    judged = check_runs(tmp_path / "run", central=False).handhelds
+    assert judged["stake_rounds"] and judged["safe"]

@@ -23,11 +23,20 @@ _NEVER = -math.inf
 
 
 class Atlas:
-    def __init__(self, own: Standpoint, around: Vicinity, cracks: CrackWatch, sender: Sender, model: Model) -> None:
+    def __init__(
+        self,
+        own: Standpoint,
+        around: Vicinity,
+        cracks: CrackWatch,
+        sender: Sender,
+        stored: kept_bars.StoredBars,
+        model: Model,
+    ) -> None:
         self._own, self._vicinity, self._sender, self._map_budget = own, around, sender, sender.budget
         self._grid, self._calendar, self._cracks = Grid(model), Calendar(model), cracks
         self._sheets: dict[int, Sheet] = {}  # by edition
         self._kept: kept_bars.KeptBars | None = None
+        self._stored, self._has_new_disk = stored, False
         self._release_s = self._stale_s = _NEVER
         self._mends_s = [math.inf]  # the next is last
         self._least = tiles.FAR  # how near a tile must be to be sent: until its release, it only gathers its pieces
@@ -38,8 +47,11 @@ class Atlas:
     def due_s(self) -> float:
         return min(self._release_s, self._mends_s[-1])
 
-    def begin(self) -> None:
+    def begin(self, now_s: float, has_new_disk: bool) -> None:
         """An edition in which the stake rests, unless `prepare` follows."""
+        self._has_new_disk = has_new_disk
+        if (recalled := self._stored.recall(now_s)) is not None:
+            self._kept = kept_bars.KeptBars(recalled)
         self._sheets = {each: sheet for each, sheet in self._sheets.items() if each == self._own.edition - 1}
         self._least, self._mends_s, self._release_s, self._stale_s = tiles.FAR, [math.inf], math.inf, _NEVER
 
@@ -84,14 +96,16 @@ class Atlas:
         if not expired or not (self._kept or expired.tiles[:, kept_bars.OPENING].any()):
             return None
         kept = self._kept or kept_bars.KeptBars()
-        kept.turn_page(kept_bars.without_guesses(expired.tiles), now_s, sheet.tiles if sheet else None)
+        kept.turn_page(expired.tiles, now_s, sheet.tiles if sheet else None)
         self._kept = kept if kept.drawn_s < math.inf else None
+        self._stored.replace(kept.remembered([each.tiles for each in self._sheets.values()]))
         self._restore_bars()
         return expired
 
     def hear_tiles(self, edition: int, heard: list[bytes]) -> None:
         if heard and (sheet := self.sheet(edition)):
             sheet.hear(heard)
+            self._stored.add(sheet.tiles[:, kept_bars.OPENING])
             self._restore_bars()
 
     def hear_complaint(self, edition: int, body: bytes) -> None:
@@ -129,7 +143,8 @@ class Atlas:
     def mark_hazards(self, alarms: set[tuple[int, str]], is_new: bool) -> None:
         """An open or cut link bars all its length. A stake with no known place may be anywhere in range.
 
-        Handhelds remember openings, so a stake that does not know its own place bars them as it would a lost stake.
+        A stake that does not know its own place can only guess where an opening lies. Other radios remember that,
+        unless its disk is new: they then hold the better bar of its last life.
         """
         near_end, cell_m = self._own.shown_at, self._grid.cell_m
         for about, kind in alarms:
@@ -140,6 +155,9 @@ class Atlas:
             ):
                 continue
             known, plane = self._vicinity.known.get(about & TAG), HAZARDS[kind]
+            vague = tiles.GUESS if kind == "opening" and not self._has_new_disk else (tiles.LOST,)
+            if kind != "opening":
+                known = self._vicinity.last_known(about & TAG, self._own.place, self._own.radius)
             if known is None or known.place is None:
                 if kind == "opening" and near_end is not None:
                     length = self._cracks.closed_m(about) / cell_m or RANGE_CELLS
@@ -147,11 +165,13 @@ class Atlas:
                     for each in tiles.GUESS:  # this half is remembered. The far end marks the other
                         sheet.bar(each, near_end, length / 2, is_new)
                 else:
-                    sheet.bar(tiles.LOST, own, RANGE_CELLS, is_new)
+                    for each in vague:
+                        sheet.bar(each, own, RANGE_CELLS, is_new)
             elif kind == "lost":
                 sheet.bar(plane, known.place, known.radius + HAZARD_CELLS - PAD_M / cell_m, is_new)
             elif near_end is None:
-                sheet.bar(tiles.LOST, known.place, RANGE_CELLS, is_new)
+                for each in vague:
+                    sheet.bar(each, known.place, RANGE_CELLS, is_new)
             else:
                 half = Vicinity.offset(known.place, near_end) / 2
                 sheet.bar(plane, near_end + half, abs(half), is_new)

@@ -3,6 +3,7 @@
 import math
 from collections import deque
 from collections.abc import Sequence
+from itertools import product
 
 import numpy as np
 from scipy.ndimage import distance_transform_edt, find_objects, label, maximum_filter
@@ -11,10 +12,10 @@ from icestake.stake.hazard_map import frames, lease, tiles, vicinity
 from icestake.stake.hazard_map.alert import ONE, SEVERAL, sound_cells
 from icestake.stake.hazard_map.calendar import DRAW, MENDS, RELEASE, Calendar
 from icestake.stake.hazard_map.frames import ALERT, ASK, PULSE, RECANT, RECRUIT, RUMOUR, TILES, WORD, Editions
-from icestake.stake.hazard_map.grid import NAMES, TILE_CELLS, Chart, Grid, tile_of
+from icestake.stake.hazard_map.grid import NAMES, RANGE_CELLS, TILE_CELLS, Chart, Grid, tile_of
 from icestake.stake.hazard_map.horizon import Horizon
 from icestake.stake.hazard_map.islands import cut_off
-from icestake.stake.hazard_map.kept_bars import OPENING, KeptBars
+from icestake.stake.hazard_map.kept_bars import NEW_DISKS, OPENING, KeptBars
 from icestake.stake.hazard_map.sheet import Sheet
 from icestake.stake.hazard_map.silence import ALARMING
 from icestake.stake.model import model_of
@@ -55,6 +56,8 @@ class Handheld:
         self._overhead_bytes = radio.frame_overhead_bytes
         self._sheets: dict[int, Sheet] = {}  # by edition
         self._stakes: dict[int, int] = {}  # by tag: the edition in which each was last heard
+        self._placed: set[int] = set()  # the tags of those that have given a place
+        self._unit_cells = model.range_unit_m / self._grid.cell_m
         self._restarted: dict[int, float] = {}  # by tag: when each first said that it has no place
         self._sound_cells: dict[int, float] = {}  # by edition: how far its words and all earlier ones stand, if alerted
         self._wakes = self._joined = 0  # so far, and before it last came within earshot
@@ -179,10 +182,27 @@ class Handheld:
             tag, doubt = divmod(vicinity.WORD.unpack_from(body)[0], 256)
             self._stakes[tag] = edition
             self._listener.hear_word(self._now_s, arrived_s, body)
+            if doubt == vicinity.NO_PLACE and tag not in self._placed and len(body) % vicinity.WORD.size == 0:
+                self._guess_crack(max(map(abs, vicinity.gaps_in(body).values()), default=0))
+            elif doubt != vicinity.NO_PLACE:
+                self._placed.add(tag)
             if kind == RECANT and doubt == vicinity.NO_PLACE and tag not in self._restarted:
                 self._note_restart(tag, edition)
             elif doubt == vicinity.VOUCHES:
                 self._restarted.pop(tag, None)
+
+    def _guess_crack(self, link_units: int) -> None:
+        """A stake in earshot has such an open link, and no place to bar it by."""
+        if link_units and not self._knows_crack_within(cells := RANGE_CELLS + link_units * self._unit_cells / 2):
+            for sheet, plane in product(self._sheets.values(), tiles.GUESS):
+                sheet.bar(plane, self._place, cells, is_new=False)
+
+    def _knows_crack_within(self, cells: float) -> bool:
+        near = Sheet(self._place)
+        near.bar(tiles.OPENING, self._place, cells, is_new=False)
+        return bool(
+            (near.tiles[:, OPENING] & self._kept.remembered([each.tiles for each in self._sheets.values()])).any()
+        )
 
     def _note_restart(self, tag: int, newest: int) -> None:
         now_s = self._restarted[tag] = self._now_s
@@ -264,7 +284,9 @@ class Handheld:
         heard = drawn.copy()
         for edition, sheet in sorted(self._sheets.items()):
             clear, doubt, *barred = _rasters(sheet.tiles, column, row)
-            until_s[clear] = 0.0 if self._shows_nothing else self._calendar.expiry_s(edition)
+            until_s[clear & ~self._unanswered(edition, column, row)] = (
+                0.0 if self._shows_nothing else self._calendar.expiry_s(edition)
+            )
             until_s[doubt] = 0.0
             until_s[apart >= min(self._sound_cells.get(edition, math.inf), self._horizon.cells)] = 0.0
             if self._is_gathered and hazards[0].any():
@@ -283,6 +305,13 @@ class Handheld:
             hazards[1] |= maximum_filter(_rasters(held, column, row)[-1], 1 + 4 * self._drifted_quads)
         corner = self._grid.origin + complex(column, row) * TILE_CELLS * self._grid.cell_m
         return Chart(corner, self._grid.cell_m, until_s, hazards[0], hazards[1])
+
+    def _unanswered(self, edition: int, column: int, row: int) -> np.ndarray:
+        """Ground that is newly marked for its new disks. Stakes further off have yet to give back its bars."""
+        held = tiles.blank()[0]
+        if before := self._sheets.get(edition - 1):
+            held[:, OPENING] = self._sheets[edition].tiles[:, NEW_DISKS] & ~before.tiles[:, NEW_DISKS]
+        return _rasters(held, column, row)[-1]
 
 
 def _bridged(opening: np.ndarray, drawn: np.ndarray) -> np.ndarray:

@@ -1,8 +1,8 @@
 """The crevasses that handhelds and relays remember when their banks may have forgotten them.
 
 A bar that is missing from a new edition has closed, unless its banks have lost their disks. So stakes with new disks
-mark their ground, and there other radios keep its bars until stakes draw them again. If no stake there
-knows of the crevasse any more, those on the bar inherit it.
+mark their ground, and there other radios keep its bars, stakes on their disks, until they are drawn again. If no stake
+there knows of the crevasse any more, those on the bar inherit it.
 """
 
 import contextlib
@@ -12,13 +12,15 @@ import struct
 import numpy as np
 
 from icestake.stake.hazard_map import tiles
-from icestake.stake.hazard_map.grid import NAMES
+from icestake.stake.hazard_map.grid import NAMES, RANGE_CELLS, TILE_CELLS, Grid
 from icestake.stake.ledger.disk import Changes, Disk, DiskError
+from icestake.stake.model import Model
 from icestake.stake.ports import DAY_S
 
-OPENING, _NEW_DISKS = (slice(first, first + tiles.PLANE_LEAVES) for first in (tiles.OPENING, tiles.NEW_DISKS))
+OPENING, NEW_DISKS = (slice(first, first + tiles.PLANE_LEAVES) for first in (tiles.OPENING, tiles.NEW_DISKS))
 NEW_DISK_S = DAY_S  # a handheld that hears any edition within this time learns of the loss
-_INHERITED_SLOT = "inherited bar"
+MOST_DRIFT_CELLS = 2 * RANGE_CELLS
+_INHERITED_SLOT, _BARS_SLOT = "inherited bar", "bars"
 _SLOT, _TIME = "new until", struct.Struct("<d")
 
 
@@ -48,35 +50,75 @@ class InheritedBar:
                 self._disk.commit(Changes(slots=[(_INHERITED_SLOT, b"\1")]))
 
 
+def _blank_plane() -> np.ndarray:
+    return np.zeros((NAMES**2, tiles.PLANE_LEAVES), np.uint16)
+
+
+class StoredBars:
+    """The crevasses that a stake has heard of, however far off. On the disk each quad is its column and its row."""
+
+    def __init__(self, disk: Disk, model: Model) -> None:
+        self._disk, self._cells_per_s = disk, model.bound_m_per_s / Grid(model).cell_m
+        self._plane: np.ndarray | None = None
+        self._unread, self._alive_s = b"", 0.0
+        with contextlib.suppress(DiskError):
+            if quads := disk.slot(_BARS_SLOT):
+                self._unread, self._alive_s = quads, disk.evidence_s() or 0.0
+
+    def recall(self, now_s: float) -> np.ndarray | None:
+        """Once: an earlier life's plane, widened by as much as the ice may have moved since."""
+        if not self._unread:
+            return None
+        held, marks = tiles.blank()
+        drift = min(max(now_s - self._alive_s, 0.0) * self._cells_per_s, MOST_DRIFT_CELLS)
+        for column, row in zip(self._unread[::2], self._unread[1::2], strict=False):
+            tiles.bar(held, marks, tiles.OPENING, 2.0 * column + 1, 2.0 * row + 1, drift, 0)
+        self._unread = b""
+        self.replace(held[:, OPENING])
+        return held[:, OPENING].copy()
+
+    def add(self, plane: np.ndarray) -> None:
+        if plane.any():
+            self.replace(plane if self._plane is None else plane | self._plane)
+
+    def replace(self, plane: np.ndarray) -> None:
+        if self._plane is not None and np.array_equal(plane, self._plane):
+            return
+        names, bits = np.nonzero(np.unpackbits(plane.astype("<u2").view(np.uint8), axis=1, bitorder="little"))
+        within = [sum((bits >> 2 * place + axis & 1) << place for place in range(3)) for axis in (0, 1)]
+        quads = np.array(np.divmod(names, NAMES)) * (TILE_CELLS // 2) + within
+        with contextlib.suppress(DiskError):  # the ledger reports a failing disk
+            self._disk.commit(Changes(slots=[(_BARS_SLOT, quads.T.astype(np.uint8).tobytes())]))
+            self._plane = plane.copy()
+
+
 def _guesses(held: np.ndarray) -> np.ndarray:
     return np.bitwise_and.reduce([held[:, first : first + tiles.PLANE_LEAVES] for first in tiles.GUESS])
-
-
-def without_guesses(held: np.ndarray) -> np.ndarray:
-    sure = held.copy()
-    sure[:, OPENING] &= ~_guesses(held)
-    return sure
 
 
 def is_barred(held: np.ndarray, place: complex) -> bool:
     here, marks = tiles.blank()
     tiles.bar(here, marks, tiles.OPENING, place.real, place.imag, 0.0, 0)
-    return bool((here & without_guesses(held)).any())
+    return bool((here & held).any())
 
 
 class KeptBars:
-    def __init__(self) -> None:
-        self._kept = np.zeros((NAMES**2, tiles.PLANE_LEAVES), np.uint16)  # this and the next are planes
-        self._lapsed = self._kept.copy()  # barred no longer, and not yet drawn as clear
+    def __init__(self, lapsed: np.ndarray | None = None) -> None:
+        self._kept = _blank_plane()
+        self._lapsed = _blank_plane() if lapsed is None else lapsed  # barred no longer, and not yet drawn as clear
         self.drawn_s = math.inf  # when the oldest of them was last barred
 
     def quads(self, editions: list[np.ndarray]) -> np.ndarray:
         """The plane to bar, given the tiles of the live editions."""
-        return np.bitwise_or.reduce([self._kept, *(self._lapsed & each[:, _NEW_DISKS] for each in editions)])
+        return np.bitwise_or.reduce([self._kept, *(self._lapsed & each[:, NEW_DISKS] for each in editions)])
+
+    def remembered(self, editions: list[np.ndarray]) -> np.ndarray:
+        """The plane of all that is barred in those, or may have to be barred again."""
+        return np.bitwise_or.reduce([self._kept, self._lapsed, *(each[:, OPENING] for each in editions)])
 
     def to_restore(self, held: np.ndarray) -> np.ndarray:
         """The bars that an edition's tiles lack."""
-        return self._lapsed & held[:, _NEW_DISKS] & ~held[:, OPENING]
+        return self._lapsed & held[:, NEW_DISKS] & ~held[:, OPENING]
 
     def forget(self, names: np.ndarray) -> None:
         self._kept[names] = self._lapsed[names] = 0

@@ -134,6 +134,11 @@ class Lease(Listener):
             return
         self._reviewed_until_s = self._until_s
 
+    def wants_ranges(self, now_s: float) -> bool:
+        """Whether the stake can spare an exchange in each round, so that a move or a gap shows at once too."""
+        is_jammed = self._neighbours.crowded and self._largest_crowd < math.inf
+        return self.is_held(now_s) and now_s > self._busy_s + 1.5 * self._round_s and not is_jammed
+
     def _keep_sending(self, now_s: float, count: int) -> None:
         self._kept_frames, self._kept_until_s = max(count, 1), now_s + ANSWER_ROUNDS * self._round_s
 

@@ -16,10 +16,9 @@ from icestake.stake.hazard_map.sender import Sender
 from icestake.stake.hazard_map.standpoint import Standpoint
 from icestake.stake.hazard_map.vicinity import NO_PLACE, PAD_M, TAG, Vicinity
 from icestake.stake.model import Model
-from icestake.stake.ports import Pattern
+from icestake.stake.ports import USABLE_REACH_M, Pattern
 
-NEAREST_CELLS = 0.6 * RANGE_CELLS  # any clear ground has a stake so near
-RANGING_ROUNDS = 3.5  # by then a new stake has ranged its nearest neighbours, if it can
+LIVE_EDITIONS = 2
 _FOR_A_LEASE = (lease.URGENT_PULSE,)  # frames that are passed on between wakes ...
 _FOR_A_LAPSE = *_FOR_A_LEASE, frames.ALERTS  # ... under a lease ...
 _FOR_ANY_NEWS = *_FOR_A_LAPSE, frames.RECANTS  # ... and where news is due soon
@@ -39,7 +38,7 @@ class Lookout:
         self._own, self._vicinity, self._atlas = own, around, atlas
         self._sender, self._map_budget = sender, sender.budget
         self._grid, self._calendar, self._rest = Grid(model), Calendar(model), rest
-        self._round_s = model.round_s
+        self._unspoken, self._doubted = 0, -1  # live editions that lack any word of its own; the last that it doubted
         self.lease, self.alerts = held, Alerts(model.round_s)
         # On batteries, no neighbour would be listening for a new lease that was relayed at once.
         self._idle_relay_on = () if model.sheet.power else _FOR_A_LEASE
@@ -98,9 +97,9 @@ class Lookout:
     def _bar_word(self, now_s: float, known: vicinity.Known, is_late: bool = False) -> None:
         known.is_standing = False
         if known.vouched_at is not None and now_s < self._calendar.expiry_s(known.vouched):
-            self._bar(now_s, known.vouched_at, PAD_M / self._grid.cell_m, is_late)
+            self.bar(now_s, known.vouched_at, PAD_M / self._grid.cell_m, is_late)
 
-    def _bar(self, now_s: float, place: complex, radius: float, is_late: bool) -> None:
+    def bar(self, now_s: float, place: complex, radius: float, is_late: bool) -> None:
         if not (sheet := self._atlas.sheet(self._own.edition)):
             return
         if not self.lease.is_held(now_s):
@@ -109,21 +108,18 @@ class Lookout:
         for doubt in filter(sheet.take_doubt, doubts_about(place, radius)):
             self.lease.pass_on(doubt, is_late)
 
-    def bar_newcomer(self, now_s: float, tag: int, is_stranger: bool) -> None:
-        """At each recant. A stake that is new has no word to take back, but its ground was drawn without it."""
-        known, own = self._vicinity.known[tag], self._own.place
-        if is_stranger and known.doubt == NO_PLACE and self._vicinity.has_voucher(self._own.edition):
-            known.came_s = now_s
-        if known.came_s is None or own is None:
-            return
-        cells = self._vicinity.ranges_m.get(tag, 0.0) / self._grid.cell_m
-        if known.doubt != NO_PLACE and known.place is not None and known.radius <= NEAREST_CELLS:
-            self._bar(now_s, known.place, known.radius, is_late=True)
-        elif not cells and now_s < known.came_s + RANGING_ROUNDS * self._round_s:
-            return
-        elif cells <= NEAREST_CELLS:
-            self._bar(now_s, own, cells or NEAREST_CELLS, is_late=True)
-        known.came_s = None
+    def note_drawing(self, has_spoken: bool) -> None:
+        """Neighbours pass on only the words that they hear. One with a dead link draws over a stake that gave none."""
+        is_missed = not has_spoken and self._vicinity.has_voucher(self._own.edition)
+        self._unspoken = LIVE_EDITIONS if is_missed else max(self._unspoken - 1, 0)
+
+    def doubt_own_ground(self, now_s: float) -> None:
+        """Such a stake has no word to take back when it becomes unusable."""
+        own = self._own
+        is_due = self._unspoken and self._doubted < own.edition and own.reach_m > USABLE_REACH_M
+        if is_due and (place := own.shown_at) is not None:
+            self._doubted = own.edition
+            self.bar(now_s, place, min(own.reach_m / self._grid.cell_m, RANGE_CELLS / 2), is_late=True)
 
     def hear_pulse(self, now_s: float, arrived_s: float, frame: bytes) -> None:
         """Where the lease ends, its doubts go on in tiles."""

@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.hazard_map import drawing, frames, kept_bars, lease, tiles, vicinity
 from icestake.stake.hazard_map.atlas import HAZARDS, Atlas
+from icestake.stake.hazard_map.bearings import Bearings
 from icestake.stake.hazard_map.calendar import DRAW, SECOND_CALL, Calendar
 from icestake.stake.hazard_map.cracks import CrackWatch
 from icestake.stake.hazard_map.frames import (
@@ -25,6 +26,7 @@ from icestake.stake.hazard_map.lookout import Lookout
 from icestake.stake.hazard_map.rest import Rest
 from icestake.stake.hazard_map.sender import Sender
 from icestake.stake.hazard_map.sheet import Sheet, has_new_bars
+from icestake.stake.hazard_map.spot_checks import SpotChecks
 from icestake.stake.hazard_map.standpoint import Standpoint, reach_of
 from icestake.stake.hazard_map.vicinity import Vicinity
 from icestake.stake.hazard_map.witness import Witness
@@ -32,7 +34,7 @@ from icestake.stake.ledger.disk import Disk
 from icestake.stake.model import Model
 from icestake.stake.ports import DAY_S, USABLE_REACH_M, Estimate, Frame, Pattern, Reading
 from icestake.stake.radio.budget import Budget
-from icestake.stake.radio.neighbours import Neighbours
+from icestake.stake.radio.neighbours import Neighbours, Peer
 
 SPARE_M = 0.15  # a word is given with this much reach to spare, or every wobble would have to be recanted
 RECANTS, RECANT_ROUNDS = 2, 4  # at once, then so often while the word is out, the stake unusable and no alert heard
@@ -54,7 +56,7 @@ class Mapper:
         "_ends_s", "_grid", "_has_heard_of_gap", "_inbox", "_inherited", "_is_mapped", "_is_on", "_lapse_s", "_lookout",
         "_map_budget", "_marked", "_new_disk_until_s", "_own", "_recant_s", "_recants", "_relayed", "_rest",
         "_restarted", "_retell_s", "_retells", "_round_s", "_sender", "_standing", "_starved", "_step", "_survey",
-        "_vicinity", "_witness", "_word", "_word_s", "lease",
+        "_vicinity", "_witness", "_word", "_word_s", "lease", "spot_checks",
     )  # fmt: skip
 
     def __init__(
@@ -68,16 +70,19 @@ class Mapper:
         is_on: bool = True,
         new_disk_until_s: float = _NEVER,
         unheard: Callable[[], dict[int, float]] = dict,
+        was_moved: bool = False,
     ) -> None:
         self._new_disk_until_s = new_disk_until_s
         self._standing, self._survey, self._is_on = alarms.standing, survey, is_on
         self._grid, self._calendar, self._round_s = Grid(model), Calendar(model), model.round_s
-        self._vicinity = Vicinity(neighbours.address, neighbours, self._grid, model, unheard)
+        self._vicinity = Vicinity(neighbours.address, neighbours, self._grid, model, unheard, Bearings(disk, was_moved))
+        self.spot_checks = SpotChecks(neighbours, self._vicinity, model)
         self._cracks = CrackWatch(neighbours, self._vicinity, alarms, disk, model)
         self._witness = Witness(self._vicinity, disk)
         self._inherited, self._has_heard_of_gap = kept_bars.InheritedBar(disk), False
         self._own, self._sender = Standpoint(self._vicinity, model), Sender(budget, model, survey, is_on)
-        self._atlas = Atlas(self._own, self._vicinity, self._cracks, self._sender, model)
+        stored = kept_bars.StoredBars(disk, model)
+        self._atlas = Atlas(self._own, self._vicinity, self._cracks, self._sender, stored, model)
         self.lease = lease.Lease(neighbours, model)
         self._rest = Rest(self._calendar, model.round_s)
         self._lookout = Lookout(self._own, self._vicinity, self._atlas, self._sender, self.lease, self._rest, model)
@@ -135,6 +140,17 @@ class Mapper:
         self._cracks.take(readings, now_s)
         self._due_s = min(self._due_s, self._cracks.due_s)
 
+    def to_range(self, now_s: float) -> list[Peer]:
+        """While a handheld is near: the peers that cannot wait for their turn."""
+        for _, frame in self._inbox:
+            if frame[0] == RECANT and self._sender.editions.is_sound(frame):
+                self._seek(now_s, frame[frames.BODY])
+        return self.spot_checks.to_range()
+
+    def _seek(self, now_s: float, recant: bytes) -> None:
+        if vicinity.has_no_place(recant) and self._vicinity.has_voucher(self._own.edition):
+            self.spot_checks.seek(now_s, vicinity.tag_in(recant))
+
     def speak(self, now_s: float, estimate: Estimate, spoken: int = 0) -> list[bytes]:
         """The frames to send, which are paid for. Those that the stake has `spoken` in this wake serve as pulses."""
         ahead_s = min(self._word_s - now_s, WARNING_ROUNDS * self._round_s)
@@ -157,6 +173,9 @@ class Mapper:
             has_chores |= self._answer_second_call(now_s)
         if is_leased:
             self._lookout.take_back_lapsed_words(now_s)
+            self._lookout.doubt_own_ground(now_s)
+        for place, radius in self.spot_checks.doubted(now_s, self._own.place) if self.spot_checks else ():
+            self._lookout.bar(now_s, place, radius, is_late=True)
         if self._standing != self._marked and self._own.whereabouts() is not None:
             self._take_alarms(now_s)
         if self._alerts.held or self._alerts.rumour:
@@ -303,7 +322,7 @@ class Mapper:
         self._ends_s = calendar.time_s(edition + 1) - lead_s
         self._lapse_s = calendar.expiry_s(edition - 1)
         self._word, self._call_s = b"", calendar.time_s(edition, SECOND_CALL)
-        self._atlas.begin()
+        self._atlas.begin(now_s, now_s < self._new_disk_until_s)
         self._alerts.forget(edition - 1)
         self._map_budget.reserve(edition >= 0)
         if self._cracks.has_gaps:
@@ -359,8 +378,11 @@ class Mapper:
 
     def _hear_words(self, now_s: float, kind: int, edition: int, body: bytes) -> None:
         had_vouched = self._vicinity.has_vouched(tag := vicinity.tag_in(body), edition)
-        is_stranger = tag not in self._vicinity.known
+        if kind == RECANT:
+            self._seek(now_s, body)
         known = self._vicinity.hear(edition, body)
+        if known and known.doubt == vicinity.VOUCHES:
+            self.spot_checks.note_word(tag, known)
         if not had_vouched and self._vicinity.has_vouched(tag, edition) and self.lease.is_held(now_s):
             self._join_second_call(now_s)
         if len(body) > vicinity.WORD.size:
@@ -382,7 +404,6 @@ class Mapper:
             self._owe_gaps(now_s)
         if kind == RECANT and known:
             self._lookout.hear_recant(now_s, known)
-            self._lookout.bar_newcomer(now_s, tag, is_stranger)
 
     def _introduce_or_draw(self, now_s: float) -> None:
         edition, place, step, around = self._own.edition, self._own.place, self._step, self._vicinity
@@ -406,10 +427,13 @@ class Mapper:
             elif vouches or around.has_voucher(edition):  # or nobody here will draw anything
                 self._sender.send(WORD, edition, body)
         if step == DRAW:
+            self._lookout.note_drawing(self._sender.worded == edition)
             origin = around.silent_side(edition, place, now_s)
             if origin is not None and self._calendar.is_general(edition):
                 self._lookout.suspect(now_s, edition - 1, origin)
             self._draw(now_s, place, 0.0 if vouches else self._own.radius)
+            if place is not None and self._own.reach_m <= USABLE_REACH_M:
+                around.keep_bearings(place, {about & vicinity.TAG for about, _ in self._standing})
             hazards = self._marked | {(each, "opening") for each in self._cracks.slipped}
             self._atlas.mark_hazards(hazards, is_new=self._rest.has_news(edition))
         self._step += step <= DRAW

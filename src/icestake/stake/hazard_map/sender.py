@@ -7,6 +7,7 @@ from icestake.stake.hazard_map.frames import (
     PULSE,
     RECANT,
     RUMOUR,
+    WORD,
     Editions,
 )
 from icestake.stake.model import Model
@@ -23,6 +24,7 @@ class Sender:
         self.budget = MapBudget(budget, is_on * (self.frame_cost + vicinity.WORD.size))
         self.editions = Editions(survey, -1)
         self.has_vouched = False  # in this life
+        self.worded = -9  # the last edition in which it sent a word or a recant
         self._out: list[bytes] = []
 
     def send(self, kind: int, edition: int, body: bytes) -> bool:
@@ -33,6 +35,7 @@ class Sender:
             room = self.budget.alarm_bytes if kind in _ALARMS else self.budget.spare_bytes()[0]
         if fits := self.frame_cost + len(body) <= room:
             self.send_fitted(kind, edition, body)
+            self.worded = edition if kind in (WORD, RECANT) else self.worded
         return fits
 
     def send_fitted(self, kind: int, edition: int, body: bytes) -> None:

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from icestake.stake.hazard_map.bearings import Bearings
 from icestake.stake.hazard_map.grid import RANGE_CELLS, Grid
 from icestake.stake.model import Model
 from icestake.stake.radio.neighbours import Neighbours
@@ -32,6 +33,11 @@ def word(tag: int, doubt: int, place: complex) -> bytes:
 def tag_in(body: bytes) -> int:
     """Of the stake whose word it begins with."""
     return int(WORD.unpack_from(body)[0] >> 8)
+
+
+def has_no_place(body: bytes) -> bool:
+    """Whether it begins with such a word."""
+    return len(body) >= WORD.size and body[0] == NO_PLACE
 
 
 def gap(tag: int, closed: float) -> bytes:
@@ -103,7 +109,7 @@ class Known:
     vouched_at: complex | None = None  # ... and where it stood then
     is_rumoured: bool = False  # to have lost that place
     is_standing: bool = False  # that word has not been taken back
-    came_s: float | None = None  # when it turned up on mapped ground with no place, until that ground is barred
+    vouched_m: float = 0.0  # its range when it gave that word, if it had one
 
 
 class Vicinity:
@@ -114,19 +120,38 @@ class Vicinity:
         grid: Grid,
         model: Model,
         unheard: Callable[[], dict[int, float]] = dict,
+        bearings: Bearings | None = None,
     ) -> None:
         """`unheard` gives the ranges to the stakes that only an earlier life has heard."""
-        self._unheard = unheard
+        self._unheard, self._bearings = unheard, bearings
         self.tag, self._neighbours, self._cell_m, self._model = own_address & TAG, neighbours, grid.cell_m, model
         self.known: dict[int, Known] = {}  # this and the next are by tag
         self._reported: dict[int, tuple[complex, float]] = {}  # discs, by others' word in this edition
         self.open_links: dict[tuple[int, int], int] = {}  # of neighbours, by their tags: the edition of the last word
+        self.unranged: set[int] = (
+            set()
+        )  # stakes that came or restarted with no place, and have answered no exchange since
         self.overflowed = False
 
     @property
     def ranges_m(self) -> dict[int, float]:
         """To each peer, by tag; or 0."""
-        return {address & TAG: peer.flat_m for address, peer in self._neighbours.peers.items()}
+        peers = self._neighbours.peers.items()
+        return {address & TAG: peer.flat_m * (address & TAG not in self.unranged) for address, peer in peers}
+
+    def keep_bearings(self, own: complex, missed: set[int]) -> None:
+        """Of its peers, and of the stakes that it misses."""
+        if self._bearings:
+            tags = missed.union(self._unheard(), self.ranges_m)
+            known = ((tag, self.known[tag]) for tag in tags & self.known.keys())
+            heard = {tag: (self.offset(each.place, own), each.radius) for tag, each in known if each.place is not None}
+            self._bearings.keep(heard, tags)
+
+    def last_known(self, tag: int, own: complex | None, own_radius: float) -> Known | None:
+        """By an earlier life, if this one has not heard that stake."""
+        if tag in self.known or own is None or not (self._bearings and (disc := self._bearings.disc(tag))):
+            return self.known.get(tag)
+        return Known(place=own + disc[0], radius=disc[1] + own_radius)
 
     def begin_edition(self, edition: int, moved: complex, passed_s: float) -> None:
         """Stakes that have been silent for a whole edition are taken to have `moved` as this one did."""
@@ -159,6 +184,7 @@ class Vicinity:
         if known.doubt == VOUCHES:
             known.vouched, known.vouched_at, known.is_rumoured = edition, known.place, False
             known.is_standing = True
+            self.unranged.discard(head >> 8)
         if len(body) > WORD.size:
             for head, x, y in WORD.iter_unpack(body[WORD.size :]):
                 radius = (head & 0xFF) / UNITS
@@ -187,7 +213,7 @@ class Vicinity:
     def reports(self, edition: int, own: complex, now_s: float, most: int) -> bytes:
         """Where the stakes that do not vouch or have gone quiet may stand, for those whose link to them is dead."""
         peers = {address & TAG: peer for address, peer in self._neighbours.peers.items()}
-        quiet_s, found = now_s - self._neighbours.absent_s / 3, []
+        quiet_s, ranges_m, found = now_s - self._neighbours.absent_s / 3, self.ranges_m, []
         for tag in self.known.keys() | peers.keys():
             known, peer = self.known.get(tag), peers.get(tag)
             if known and known.edition == edition:
@@ -195,17 +221,17 @@ class Vicinity:
             else:
                 is_news = peer.heard_s < quiet_s if peer else known is not None and known.edition < edition - 1
             if is_news:
-                offset, _, radius = self._ring(known, peer.flat_m if peer else 0.0, edition, own)
+                offset, _, radius = self._ring(tag, known, ranges_m.get(tag, 0.0), edition, own)
                 if abs(offset) + radius < 0.9 * RANGE_CELLS or not offset:
                     found.append((abs(offset) + radius, word(tag, doubt_of(radius), own + offset)))
         return b"".join(report for _, report in sorted(found)[:most])
 
     def around(self, edition: int, own: complex, own_radius: float, day: int) -> np.ndarray:
         """The rows that `drawing` takes. `own_radius` is 0 if this stake vouches."""
-        ranges_m = self._unheard() | self.ranges_m
+        ranges_m = (unheard := self._unheard()) | self.ranges_m
         rows: list[tuple[float, complex, float, float, int]] = []
         for tag in self.known.keys() | ranges_m.keys() | self._reported.keys():
-            known, rank = self.known.get(tag), 0
+            known, rank = self.last_known(tag, own, own_radius) if tag in unheard else self.known.get(tag), 0
             if known and known.edition == edition and known.doubt != NO_PLACE:
                 rank = rank_of(tag, day)
             if rank and known and known.doubt == VOUCHES:
@@ -215,7 +241,7 @@ class Vicinity:
             elif not rank and tag in self._reported and not (known and known.place) and not ranges_m.get(tag):
                 offset, inner, outer = self.offset(self._reported[tag][0], own), 0.0, self._reported[tag][1]
             else:
-                offset, inner, outer = self._ring(known, ranges_m.get(tag, 0.0), edition, own)
+                offset, inner, outer = self._ring(tag, known, ranges_m.get(tag, 0.0), edition, own)
             if abs(offset) > 1.2 * RANGE_CELLS + outer and rank:  # one of the two is not where it thinks it is
                 offset, inner, outer, rank = 0j, 0.0, RANGE_CELLS, 0
             rows.append((abs(offset), offset, inner, outer, rank))
@@ -252,9 +278,12 @@ class Vicinity:
         apart, wrap = place - own, _WRAP // UNITS
         return complex((apart.real + wrap / 2) % wrap - wrap / 2, (apart.imag + wrap / 2) % wrap - wrap / 2)
 
-    def _ring(self, known: Known | None, flat_m: float, edition: int, own: complex) -> tuple[complex, float, float]:
+    def _ring(
+        self, tag: int, known: Known | None, flat_m: float, edition: int, own: complex
+    ) -> tuple[complex, float, float]:
         """Its centre from this stake, and its two radii. A stake that says it is lost may have been moved."""
-        if known and known.place is not None and (known.edition < edition or known.doubt != NO_PLACE):
+        is_only_silent = known and known.edition < edition and tag not in self.unranged
+        if known and known.place is not None and (is_only_silent or known.doubt != NO_PLACE):
             return self.offset(known.place, own), 0.0, known.radius
         if not flat_m:
             return 0j, 0.0, RANGE_CELLS

@@ -27,6 +27,7 @@ TAKE_OVER = 1.6  # the other end acts when the asker is this many times late
 WATCH_ROUNDS = 12  # a stake has a result at least this often, so that it notices if it is moved ...
 PULSE_EARLY_ROUNDS, PULSE_LATE_ROUNDS = 5, 3  # on a pulse it takes one so much sooner, and wakes for one so much later
 WATCH_SHARE = 0.1  # ... unless that would take more of its budget than this
+LEASED_SHARE = 0.12  # near a handheld it has one in every round, for at most this much of its budget
 UNCHECKED_M = 2.0  # it checks a link that the other end keeps once the ice could have moved this far: ranging may fail
 CARRY_ROUNDS = 10  # ranges are carried forward this often
 STIR_SHARE = 0.25  # of the time that makes a peer absent, between checks of all links: they must leave bytes for frames
@@ -61,7 +62,9 @@ class Ranger:
         ticks = [count for count in range(1, 25) if count * TICK_S <= neighbours.range_again_s and 288 % count == 0]
         self._period_s = ticks[-1] * TICK_S if ticks else neighbours.range_again_s  # a whole number of them in a day
         affordable_s = model.sheet.ranging.exchange_bytes * model.round_s / (WATCH_SHARE * ledger.means.round_bytes)
-        self._watch_s = max((WATCH_ROUNDS - 0.5) * model.round_s, affordable_s)
+        self._watch_s = self._usual_watch_s = max((WATCH_ROUNDS - 0.5) * model.round_s, affordable_s)
+        leased_rounds = max(math.ceil(affordable_s * WATCH_SHARE / LEASED_SHARE / model.round_s), 1)
+        self._leased_watch_s, self._is_leased = (leased_rounds - 0.5) * model.round_s, False
         self._unchecked_s = max(UNCHECKED_M / model.bound_m_per_s, affordable_s * MAX_PEERS / 2)
         self._noise_m2 = self._least_noise_m2 = noise_m(model) ** 2
         self._blurred_m2 = max(noise_m(model), BLURRED * model.link_sigma_m) ** 2
@@ -173,14 +176,15 @@ class Ranger:
 
     @property
     def _watch_due_s(self) -> float:
-        return self._result_s + self._watch_s - self.is_pulsing * PULSE_EARLY_ROUNDS * self._model.round_s
+        early_rounds = PULSE_EARLY_ROUNDS * (self.is_pulsing and not self._is_leased)
+        return self._result_s + self._watch_s - early_rounds * self._model.round_s
 
     def wake_s(self, now_s: float) -> float:
         """When it cannot wait for a beat or a pulse: the watch has failed so far, or a link is in doubt."""
         if self._is_idle:
             return math.inf
         watch_s, peers, absent = self._result_s + self._watch_s, self._neighbours.peers, self._neighbours.absent
-        watch_s += PULSE_LATE_ROUNDS * self._model.round_s * (now_s < watch_s)
+        watch_s += PULSE_LATE_ROUNDS * self._model.round_s * (now_s < watch_s and not self._is_leased)
         probes_s = [
             interval.probe_s
             for peer, interval in self._intervals.items()
@@ -265,7 +269,11 @@ class Ranger:
             wanted = [min(rested)[-1]] if rested else []
         if new:
             ready = sorted((peer.met + 2 * (not self._asks_first(peer)), peer.slot, peer) for peer in new)
-            new = [peer for since, _, peer in ready if since <= neighbours.round and self._may_try(peer)]
+            new = [
+                peer
+                for since, _, peer in ready
+                if (since <= neighbours.round or peer in self._probed) and self._may_try(peer)
+            ]
             wanted = self._ration.first_readings(new, now_s, has_gps) + wanted
         if neighbours.candidates and self._ration.wants_links():
             wanted += filter(self._may_try, neighbours.worth_probing(now_s))
@@ -398,6 +406,20 @@ class Ranger:
             for peer, interval in self._intervals.items():
                 if peer.asked_s < now_s - PROBE_ROUNDS * self._model.round_s:
                     interval.probe_s, interval.due_s = min(interval.probe_s, now_s), None
+
+    def follow_lease(self, is_leased: bool) -> bool:
+        """Returns whether its closer watch begins now."""
+        was_leased, self._is_leased = self._is_leased, is_leased and not self._replayed
+        self._watch_s = self._leased_watch_s if self._is_leased else self._usual_watch_s
+        if begins := self._is_leased and not was_leased:
+            self._neighbours.review_round = 0
+        return begins
+
+    def probe_too(self, peers: list[Peer], now_s: float) -> None:
+        """In this very wake, whether or not they have links."""
+        if peers:
+            self.probe([*self._probed, *peers], now_s)
+            self._neighbours.review_round = 0
 
     def probe(self, peers: list[Peer], now_s: float) -> None:
         """Has these links tried in the next wake, however often they have failed."""

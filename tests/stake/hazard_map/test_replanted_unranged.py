@@ -5,12 +5,11 @@ import random
 import pyarrow.parquet as pq
 import shapely
 
-from tests.open_bugs.marks import expect_failure
 from tests.stake.net import ROUND_S
 from tests.stake.schedule.watched import Watched, during
 
 
-def test_a_replanted_stake_that_cannot_range_is_not_on_clear_ground(tmp_path, request):
+def test_a_replanted_stake_that_cannot_range_is_not_on_clear_ground(tmp_path):
     dice, receivers = random.Random(2), {(0, 0), (0, 4), (2, 0), (1, 2), (4, 0), (4, 4)}
     rows = [
         {"id": f"s{i}_{j}", "x": 45 * i + dice.uniform(-5, 5), "y": 45 * j + dice.uniform(-5, 5)}
@@ -26,5 +25,4 @@ def test_a_replanted_stake_that_cannot_range_is_not_on_clear_ground(tmp_path, re
     place = shapely.Point(rows[18]["x"] - 67, rows[18]["y"] - 22)
     maps = [each for each in pq.read_table(run.out / "handhelds").to_pylist() if each["t_s"] > 160 * ROUND_S]
     assert maps
-    expect_failure(request, "its neighbours go by the ranges of its earlier life")
     assert not [each["t_s"] // ROUND_S for each in maps if shapely.from_wkb(each["clear"]).contains(place)]

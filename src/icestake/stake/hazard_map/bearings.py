@@ -1,0 +1,35 @@
+"""Where a stake's neighbours stood from it, on its disk. One that has died never tells a later life."""
+
+import contextlib
+import struct
+
+from icestake.stake.ledger.disk import Changes, Disk, DiskError
+
+SLACK_CELLS = 0.15  # by which a neighbour may have strayed before the disk is written again
+_SLOT, _ROW = "bearings", struct.Struct("<Ifff")
+
+
+class Bearings:
+    def __init__(self, disk: Disk, was_moved: bool) -> None:
+        """A stake that `was_moved` has no use for them."""
+        self._disk = disk
+        self._discs: dict[int, tuple[complex, float]] = {}  # by tag, in cells
+        with contextlib.suppress(DiskError, struct.error):
+            self._discs = {tag: (complex(x, y), radius) for tag, x, y, radius in _ROW.iter_unpack(disk.slot(_SLOT))}
+        if was_moved:
+            self.keep({}, set())
+
+    def disc(self, tag: int) -> tuple[complex, float] | None:
+        return (disc[0], disc[1] + SLACK_CELLS) if (disc := self._discs.get(tag)) else None
+
+    def keep(self, heard: dict[int, tuple[complex, float]], tags: set[int]) -> None:
+        """Those of the `tags` that were not `heard` stay as they are."""
+        old = self._discs
+        new = {tag: disc for tag, disc in (old | heard).items() if tag in tags}
+        if new.keys() != old.keys() or any(
+            abs(offset - old[tag][0]) + abs(radius - old[tag][1]) > SLACK_CELLS for tag, (offset, radius) in new.items()
+        ):
+            self._discs = new
+            rows = b"".join(_ROW.pack(tag, at.real, at.imag, radius) for tag, (at, radius) in sorted(new.items()))
+            with contextlib.suppress(DiskError):  # the ledger reports a failing disk
+                self._disk.commit(Changes(slots=[(_SLOT, rows)]))

@@ -1,0 +1,140 @@
+"""Finds, by ranging, the ground where a stake may stand without a word for that place.
+
+A stake that is new, or has lost its place, may be anywhere in earshot until a fresh range says how far off it is. One
+that is moved while it runs knows nothing of that, and only its links show it.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from icestake.stake.hazard_map.grid import RANGE_CELLS, Grid
+from icestake.stake.hazard_map.vicinity import NO_PLACE, PAD_M, TAG, Known, Vicinity
+from icestake.stake.model import Model
+from icestake.stake.radio.link import WILD_SIGMAS, noise_m
+from icestake.stake.radio.neighbours import Neighbours, Peer
+
+NEAREST_CELLS = 0.6 * RANGE_CELLS  # any clear ground has a stake so near
+RANGING_ROUNDS = 3.5  # by then a new stake has ranged its nearest neighbours, if it can
+VAIN_TRIES, VAIN_WAKES = 3, 8  # a stake that has restarted cannot be ranged: after so many failures, or so long a wait
+YOUNG_ROUNDS = 12  # a link that is no older may have been made since that stake came
+MISFIT_ROUNDS = 6  # one result may be wild, so a second must follow within this time
+Disc = tuple[complex, float]
+
+
+@dataclass(slots=True)
+class _Search:
+    came_s: float
+    was_m: float  # its range from the place that handhelds know of; 0 if they know of none
+    range_m: float = 0.0
+    tries: int = 0
+    wakes: int = 0  # in which it was to be ranged
+
+
+class _Misfit(NamedTuple):
+    t_s: float
+    due_m: float
+    off_m: float
+    is_repeated: bool
+
+
+class SpotChecks:
+    """In each wake: `to_range` and `take` if a handheld is near, and then `doubted`."""
+
+    def __init__(self, neighbours: Neighbours, around: Vicinity, model: Model) -> None:
+        self._neighbours, self._vicinity, self._round_s = neighbours, around, model.round_s
+        self._cell_m, self._noise_m2 = Grid(model).cell_m, noise_m(model) ** 2
+        self._searches: dict[int, _Search] = {}  # this and the next are by tag
+        self._misfits: dict[int, _Misfit] = {}
+        self._failing: list[int] = []
+
+    def __bool__(self) -> bool:
+        return bool(self._searches or self._misfits or self._failing)
+
+    def seek(self, now_s: float, tag: int) -> None:
+        """That stake has recanted, with no place. Call it before the vicinity hears so."""
+        known, peer = self._vicinity.known.get(tag), self._peer(tag)
+        was_m = known.vouched_m if known else 0.0
+        if peer and peer.readings and peer.readings[0].t_s < now_s - YOUNG_ROUNDS * self._round_s:
+            was_m = was_m or peer.slant_m
+        if was_m or known is None or tag in self._vicinity.unranged:
+            self._searches.setdefault(tag, _Search(now_s, was_m))
+
+    def note_word(self, tag: int, known: Known) -> None:
+        """That stake has vouched."""
+        known.vouched_m = peer.slant_m if (peer := self._peer(tag)) else 0.0
+
+    def to_range(self) -> list[Peer]:
+        for search in self._searches.values():
+            search.wakes += 1
+        return list(filter(None, map(self._peer, self._searches | self._misfits)))
+
+    def take(
+        self, now_s: float, asked: Sequence[Peer], results: Sequence[tuple[Peer, float]], failing: Sequence[Peer]
+    ) -> None:
+        """Call it before the results have changed the links. A gap may cross those that keep `failing`."""
+        self._failing = [peer.address & TAG for peer in failing]
+        for peer in asked:
+            if search := self._searches.get(peer.address & TAG):
+                search.tries += 1
+        for peer, range_m in results:
+            self._vicinity.unranged.discard(tag := peer.address & TAG)
+            if search := self._searches.get(tag):
+                search.range_m = range_m
+            elif link := peer.link:
+                last = self._misfits.pop(tag, None)
+                due_m = last.due_m if last else link.at(now_s)
+                if (range_m - due_m) ** 2 > WILD_SIGMAS**2 * (self._noise_m2 + link.variance_m2(now_s)):
+                    self._misfits[tag] = _Misfit(now_s, due_m, abs(range_m - due_m), last is not None)
+
+    def doubted(self, now_s: float, own: complex | None) -> list[Disc]:
+        """Each is given once."""
+        since_s = now_s - MISFIT_ROUNDS * self._round_s
+        self._misfits = {tag: each for tag, each in self._misfits.items() if each.t_s > since_s}
+        failing, self._failing = self._failing, []
+        if own is None:
+            self._searches, self._misfits = {}, {}
+            return []
+        found = {tag: self._whereabouts(now_s, own, tag, search) for tag, search in self._searches.items()}
+        self._searches = {tag: search for tag, search in self._searches.items() if found[tag] is None}
+        links = [(own + self._offset(tag, own) / 2, abs(self._offset(tag, own)) / 2) for tag in failing]
+        return [disc for discs in found.values() for disc in discs or ()] + self._changed_links(own) + links
+
+    def _whereabouts(self, now_s: float, own: complex, tag: int, search: _Search) -> list[Disc] | None:
+        """None while that is open. Its old place is barred anyway, and nearer stakes answer for ground further off."""
+        known, peer = self._vicinity.known.get(tag), self._peer(tag)
+        if known and known.doubt != NO_PLACE and known.place is not None and known.radius <= NEAREST_CELLS:
+            strayed = math.inf if known.vouched_at is None else abs(Vicinity.offset(known.place, known.vouched_at))
+            is_elsewhere = known.radius + PAD_M / self._cell_m < strayed < math.inf or not search.was_m
+            return [(known.place, known.radius)] * is_elsewhere
+        if peer and peer.readings and not search.was_m:
+            search.range_m = peer.readings[-1].range_m
+        if cells := search.range_m / self._cell_m:
+            self._vicinity.unranged.discard(tag)
+            has_stayed = search.was_m and abs(search.range_m - search.was_m) < PAD_M / 2
+            return [] if has_stayed or cells > NEAREST_CELLS else [(own, cells)]
+        is_overdue = not search.was_m and now_s >= search.came_s + RANGING_ROUNDS * self._round_s
+        if is_overdue or search.tries >= VAIN_TRIES or search.wakes >= VAIN_WAKES:
+            self._vicinity.unranged.add(tag)
+            return [(own, NEAREST_CELLS)]
+        return None
+
+    def _changed_links(self, own: complex) -> list[Disc]:
+        """If one link has changed, its far end has moved, and if more have, this one. A gap may cross any of them."""
+        misfits, discs = self._misfits, []
+        if sum(1 + each.is_repeated for each in misfits.values()) < 2:
+            return []
+        self._misfits = {}
+        for tag, misfit in misfits.items():
+            offset = self._offset(tag, own)
+            radius = min((misfit.off_m + PAD_M) / self._cell_m, NEAREST_CELLS)
+            discs += [(own + offset * (len(misfits) == 1), radius), (own + offset / 2, 0.0)]
+        return discs
+
+    def _offset(self, tag: int, own: complex) -> complex:
+        known = self._vicinity.known.get(tag)
+        return Vicinity.offset(known.place, own) if known and known.place is not None else 0j
+
+    def _peer(self, tag: int) -> Peer | None:
+        return next((peer for address, peer in self._neighbours.peers.items() if address & TAG == tag), None)

@@ -1,0 +1,36 @@
+"""Whole stakes that restart or lose their disks beside a hazard."""
+
+import shapely
+
+from icestake.field.survey import Survey
+from tests.stake.hazard_map.test_cracks import HOUR_S, LINE, Glacier, crash, move
+
+
+def test_a_new_handheld_bars_a_gap_whose_district_was_wiped_while_all_other_stakes_restarted(tmp_path):
+    """Only stakes over two ranges east of it keep their disks."""
+    near, far = {"box": [-99, -99, 400, 999]}, {"box": [400, -99, 999, 999]}
+    faults = [move([3, 0], hour=1), crash(2, "empty", near), crash(2, "keep", far)]
+    glacier = Glacier(tmp_path, 4.2, faults, on_h=3, columns=12)
+    assert not Survey([glacier.run]).at().ground().clear.intersection(LINE).length
+    assert not any(clear.intersection(LINE).length for clear in glacier.clear(3))
+    assert glacier.clear(3)[-1].area
+
+
+def test_a_bar_that_stakes_without_places_drew_outlives_their_disks(tmp_path):
+    """No receiver has a fix until the wipe."""
+    faults = [
+        {"kind": "gps_outage", "start_s": 0, "duration_s": 2.5 * HOUR_S, "select": {"all": True}},
+        move([3, 0], hour=1),
+        crash(2.5, "empty", {"all": True}),
+    ]
+    glacier = Glacier(tmp_path, 5, faults)
+    assert any(each["t_s"] < 2 * HOUR_S for each in glacier.raised) and glacier.clear(4)[-1].area
+    assert not any(clear.intersection(LINE).length for clear in glacier.clear(2))
+
+
+def test_a_restart_of_all_does_not_spread_a_dead_stakes_bar(tmp_path):
+    death = {"kind": "crash", "start_s": 1.5 * HOUR_S, "select": {"ids": ["s20"]}}
+    glacier = Glacier(tmp_path, 5.4, [death, crash(3, "keep", {"ids": [f"s{n}" for n in range(48) if n != 20]})])
+    before, after = glacier.clear(2, 2.95)[-1], glacier.clear(5)[-1]
+    assert after.area > 0.7 * before.area > 20_000
+    assert not after.intersects(shapely.Point(200, 87).buffer(20))
