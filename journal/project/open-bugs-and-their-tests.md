@@ -14,7 +14,6 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | --- | --- | --- | --- |
 | K102's rest | cut-off hosts acknowledge | `nothing_that_they_alone_hold` | a backup that hides the loss |
 | new | backups of a host and its keepers | `lost_with_both_its_keepers` | |
-| K110 | a card that spoils more | `spoils_32_kib` | |
 | K4 | slow crevasses | `a_short_slow_crevasse_is_found` | |
 | K5 | a gap during an outage | `during_a_months_outage` | |
 | K6 | a late `cut` | `cannot_be_ranged_is_cut_within` | |
@@ -73,7 +72,6 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K30 | fixed altitudes | `an_even_slope_of_3_degrees` | |
 | K42 | a block that slipped | `widens_too_and_reopens` | |
 | desk-1 | a restored office misses a clear | `that_an_alarm_was_cleared` | `lost`; it shows `cut` |
-| desk-3 | a disk that 0.9.0 took back | `an_earlier_release_took_back` | |
 | K31 | dead stakes' bars | `a_tenth_of_the_stakes_dead` | |
 | K48 | a moving handheld | `on_a_snowmobile` | |
 | K49, K50 | a handheld shows little | `from_sleeping_stakes_within_ten`, `a_hectare_is_clear_beside` | |

@@ -16,7 +16,6 @@ from icestake.storage.holdings import held_table
 from icestake.storage.lists import as_list
 from tests.office.desk import START, Desk, contents, parcel, some, values
 from tests.office.surveys import icestake, rows_of
-from tests.open_bugs.marks import expect_failure
 
 
 @pytest.fixture
@@ -83,13 +82,12 @@ def test_a_log_that_has_dropped_its_files_readings_is_not_taken_for_an_earlier_o
         assert entries and desk.take("data").exit_code == 0
 
 
-def test_a_disk_that_an_earlier_release_took_back_and_closed_is_whole(desk, request):
+def test_a_disk_that_an_earlier_release_took_back_and_closed_is_whole(desk):
     for is_counted, readings in (True, some(0, 3)), (False, some(3, 6)):
         with closing(desk.disk("data", is_counted=is_counted)) as disk:
             disk.commit(Changes(add=readings))
     result = desk.take("data")
     assert desk.held() == values(some(0, 6))
-    expect_failure(request, "release 0.9.0 leaves the mark by which a disk says that it needs its log")
     assert result.exit_code == 0
 
 

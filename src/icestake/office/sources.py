@@ -22,7 +22,7 @@ class Kind(IntEnum):
     OFFICE = auto()
     PARCELS = auto()
     DISK = auto()
-    LOG = auto()  # or its index. They are read with their disk
+    LOG = auto()  # or its index, or a twin. They are read with their disk
     LIST = auto()
 
 
@@ -113,7 +113,7 @@ def _kind_of(path: Path) -> Kind | None:
 
 
 def _kind_by_name(path: Path) -> Kind | None:
-    if re.search(rf"-[0-9a-f]{{12}}.*{re.escape(SUFFIX)}-(wal|shm)$", path.name):
+    if re.search(rf"-[0-9a-f]{{12}}.*{re.escape(SUFFIX)}-(wal|shm|twin)$", path.name):
         return Kind.LOG
     kinds = {spool.SUFFIX: Kind.PARCELS, ".csv": Kind.LIST, SUFFIX: Kind.DISK}
     return kinds.get(path.suffix.lower()) if named_owner(path) is None else Kind.DISK

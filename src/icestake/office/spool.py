@@ -4,11 +4,9 @@ A file is lines of text, each with its checksum: a label, then a parcel a line. 
 them at any time, and an unfinished last line is no damage. The label is repeated, so that it outlasts a bad block.
 """
 
-import json
 import math
 import os
 import re
-import zlib
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
@@ -22,6 +20,7 @@ from icestake.errors import UserError
 from icestake.files import make_folder, write_whole
 from icestake.stake.model import Model, model_of
 from icestake.stake.ports import DataSheet, StakeConfig, TerrainSheet, address
+from icestake.storage.lines import checked_line, parsed_line
 
 VERSION = 2
 SUFFIX, MISDATED, RECEIPTS_FOLDER = ".parcels", ".misdated", "receipts"
@@ -72,8 +71,8 @@ class Spool:
     def append(self, now_s: float, arrivals: Sequence[Arrival]) -> None:
         """Returns once they are synced. May raise OSError."""
         span, path, self._path = math.floor(now_s / self._span_s), self._path, None
-        lines = [_line([each.received_s, each.parcel.hex()]) for each in arrivals]
-        label = _line(self._label._asdict())
+        lines = [checked_line([each.received_s, each.parcel.hex()]) for each in arrivals]
+        label = checked_line(self._label._asdict())
         if path is None or span != self._span or not path.exists():
             make_folder(self._folder)
             name = f"{address(self._label.stake):012x}-{max(now_s, 0):09.0f}-{os.urandom(3).hex()}{SUFFIX}"
@@ -122,8 +121,8 @@ def read_spool(path: Path, content: bytes) -> tuple[Label | None, list[Arrival],
         return None, [], 0
     values, damaged = list[Any](), 0
     for line in lines:
-        damaged += (value := _parsed(line)) is None
-        values += [value] if value else map(_parsed, PARCEL_LINE.findall(line))  # a line end may be what is damaged
+        damaged += (value := parsed_line(line)) is None
+        values += [value] if value else map(parsed_line, PARCEL_LINE.findall(line))  # a line end may be what is damaged
     try:
         about = next((each for each in values if isinstance(each, dict)), None) or _mended_label(content)
         if about["version"] > VERSION:
@@ -140,7 +139,7 @@ def _mended_label(content: bytes) -> Any:
     first = PARCEL_LINE.search(content, 0, _BLOCK_BYTES)
     line = content[: max(first.start() - 1, 0)].removesuffix(b"\r") if first else b""
     tries = (line[:at] + bytes((byte,)) + line[at + 1 :] for at in range(len(line)) for byte in range(32, 127))
-    return next(filter(None, map(_parsed, tries)), None)
+    return next(filter(None, map(parsed_line, tries)), None)
 
 
 def receipts_of(spool: Path) -> Path:
@@ -160,14 +159,3 @@ def receipts_text(codes: Sequence[bytes], key: Ed25519PrivateKey | None) -> byte
 def _signed(codes: Iterable[bytes]) -> bytes:
     """Which is no notice's body, since it would not inflate."""
     return b"office\xff receipts " + b"".join(codes)
-
-
-def _line(value: object) -> bytes:
-    text = json.dumps(value, separators=(",", ":")).encode()
-    return b"%s %08x\n" % (text, zlib.crc32(text))
-
-
-def _parsed(line: bytes) -> Any:
-    """None if it is damaged."""
-    text, _, checksum = line.rstrip(b"\r").rpartition(b" ")
-    return json.loads(text) if text and checksum == b"%08x" % zlib.crc32(text) else None

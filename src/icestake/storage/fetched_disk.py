@@ -8,7 +8,7 @@ from typing import NamedTuple
 from icestake.files import readable_bytes
 from icestake.stake.ledger.disk import each_once, reading_id
 from icestake.stake.ports import Reading
-from icestake.storage import wal
+from icestake.storage import twin, wal
 from icestake.storage.salvage import DISK_NAME, log_of, salvage
 from icestake.storage.sqlite import COMMITS_SLOT, COUNT_SLOT, OPEN, SUFFIX, SURVEY_SLOT, read_slot, sound_entries
 
@@ -43,11 +43,17 @@ def read_fetched(path: Path) -> Fetched:
         if not image:  # SQLite deletes the log of an empty file
             readings, problem = each_once(sound_entries(whole, owner), owner), f"{path} is empty"
         readings += _hidden_by_the_log(alone, owner, readings) if log else []
+        commits = int.from_bytes(read_slot(copy, COMMITS_SLOT))
         surveys = {read_slot(each, SURVEY_SLOT) for each in (copy, alone, whole)} - {b""}
     if wal.is_behind(log, index) or (is_open and not log):
         problem = f"{log_of(path)} is missing, cut short or damaged"
     if (match := DISK_NAME.fullmatch(path.name)) and match["aside"]:
         problem = f"{path} was set aside"
+    kept = twin.read_twin(log_of(path, twin.ENDING), -1 if problem else commits)
+    if surveys <= {kept.survey} and (surveys or problem):
+        ids = set(map(reading_id, readings))
+        readings += [each for each in each_once(kept.held, owner) if reading_id(each) not in ids]
+        surveys |= {kept.survey} - {b""}
     return Fetched(readings, surveys, problem and problem.replace(str(copy), str(path)))
 
 

@@ -57,13 +57,16 @@ def salvage(path: Path) -> tuple[list[Reading], str | None]:
     except OSError as error:
         return [], f"{error.filename or path}: {error.strerror}"
     except DiskError as error:
-        return _sound_rows(path, log, owner), str(error)
+        try:
+            return _sound_rows(path, log, owner), str(error)
+        except OSError as failure:
+            return [], f"{error}, and no copy of it could be made in {tempfile.gettempdir()}: {failure.strerror}"
 
 
 def _sound_rows(path: Path, log: Path, owner: int) -> list[Reading]:
     """From copies, since SQLite would rebuild the log's index: with the whole log, with its sound start, and alone."""
     entries: dict[object, Entry] = {}
-    with suppress(OSError), tempfile.TemporaryDirectory(prefix="icestake-") as folder:
+    with tempfile.TemporaryDirectory(prefix="icestake-") as folder:
         whole, usual, alone = (Path(folder) / name for name in ("whole", "usual", "alone"))
         whole.write_bytes(wal.with_whole_log(path, log))
         for copy in (usual, alone):

@@ -15,7 +15,7 @@ from icestake.errors import UserError
 from icestake.files import identity, make_folder, read_around, refuse_unreadable, sync_folder, write_whole
 from icestake.stake.ledger.disk import ALL_TIME_S, Changes, DiskDamagedError, DiskError, Entry, each_once
 from icestake.stake.ports import Reading, address
-from icestake.storage import wal
+from icestake.storage import twin, wal
 from icestake.storage.shadow import Shadow
 
 FORMAT_VERSION = 2
@@ -52,6 +52,17 @@ DROP TABLE IF EXISTS refills"""
 # Release 0.7.0 replaces a slot and leaves its checksum, so the file itself removes that.
 _DROP_STALE_CRC = f"""CREATE TRIGGER IF NOT EXISTS stale_crc AFTER INSERT ON slots
 BEGIN DELETE FROM slots WHERE name = NEW.name || '{_SLOT_CRC}'; END"""
+# Nor does release 0.9.0 keep the count, so any write removes it, and this release puts it back in the same commit.
+_DROP_STALE_COUNT = [
+    f"""CREATE TRIGGER IF NOT EXISTS stale_count_{verb}_{table} AFTER {verb} ON {table} {when}
+    BEGIN DELETE FROM slots WHERE name = '{COUNT_SLOT}'; END"""
+    for table, verb, when in (
+        ("logs", "INSERT", ""),
+        ("logs", "DELETE", ""),
+        ("stake", "UPDATE", ""),
+        ("slots", "INSERT", f"WHEN NEW.name NOT IN ('{COUNT_SLOT}', '{COMMITS_SLOT}')"),
+    )
+]
 # A commit that changes nothing. Damage to a log's last commit looks like a power cut, so that must hold no reading.
 _WITNESS = f"PRAGMA user_version = {FORMAT_VERSION}"
 _HEADER = "SELECT *, (SELECT count(*) FROM sqlite_master) FROM pragma_user_version, pragma_application_id"
@@ -149,8 +160,12 @@ class SqliteDisk:
         self.close()
         with disk_errors(self.path):
             make_folder(self.path.parent)
-            write_whole(Path(self._file + _SALVAGED), _salvage(self.path))
+            write_whole(Path(self._file + _SALVAGED), _salvage(self.path, self.kept_elsewhere()))
             _finish_setting_aside(self.path)
+
+    def kept_elsewhere(self) -> list[Entry]:
+        """Rows to add to what is sound of a damaged file."""
+        return []
 
     def finish(self) -> None:
         """Closes a sound disk, as one that needs its log no more."""
@@ -184,6 +199,7 @@ class SqliteDisk:
 
     def _apply(self, cursor: sqlite3.Cursor, changes: Changes) -> None:
         cursor.execute("BEGIN IMMEDIATE")
+        count = _slot(cursor, COUNT_SLOT) if self._says_open else b""
         for entry in changes.drop:
             cursor.execute(f"DELETE FROM logs {_ONE_ROW}", _row_key(entry))
         for entry in changes.new_entries(self.owner):
@@ -200,10 +216,12 @@ class SqliteDisk:
             cursor.execute(_DROP_STALE_CRC)
         checksums = [(name + _SLOT_CRC, _slot_crc(state)) for name, state in changes.slots]
         cursor.executemany("REPLACE INTO slots VALUES (?, ?)", [*changes.slots, *checksums])
-        if self.is_counted and (changes.drop or changes.add or changes.enter or not self._says_open):
-            count = b"%d" % cursor.execute("SELECT count(*) FROM logs").fetchone() + OPEN * (not self._is_closing)
-            cursor.execute("REPLACE INTO slots VALUES (?, ?)", (COUNT_SLOT, count))
         if self.is_counted:
+            for trigger in () if self._says_open else _DROP_STALE_COUNT:
+                cursor.execute(trigger)
+            if changes.drop or changes.add or changes.enter or not count:
+                count = b"%d" % cursor.execute("SELECT count(*) FROM logs").fetchone() + OPEN * (not self._is_closing)
+            cursor.execute("REPLACE INTO slots VALUES (?, ?)", (COUNT_SLOT, count))
             commits = int.from_bytes(_slot(cursor, COMMITS_SLOT)[-7:]) + 1  # no damaged value can overflow
             cursor.execute("REPLACE INTO slots VALUES (?, ?)", (COMMITS_SLOT, commits.to_bytes(8)))
         cursor.execute("COMMIT")
@@ -428,7 +446,7 @@ def move_aside(path: Path, why: str) -> None:
 
 def _parts(path: Path) -> list[Path]:
     """A disk's files, logs first, so that an interrupted removal never leaves a log for a new file to replay."""
-    return [path.with_name(path.name + ending) for ending in ("-wal", "-shm", "-journal", "")]
+    return [path.with_name(path.name + ending) for ending in ("-wal", "-shm", "-journal", twin.ENDING, "")]
 
 
 def _create(connection: sqlite3.Connection, rows: Iterable[tuple]) -> None:
@@ -441,7 +459,7 @@ def _create(connection: sqlite3.Connection, rows: Iterable[tuple]) -> None:
     connection.execute("COMMIT")
 
 
-def _salvage(path: Path) -> bytes:
+def _salvage(path: Path, more: list[Entry]) -> bytes:
     """A sound file with what can be trusted of a damaged one. Slots are checked when they are read."""
     log, whole, states = Path(f"{path}-wal"), Path(f"{path}{_WHOLE}"), [path]
     if path.exists() and (_has_bad_sector(str(path)) or wal.hides_commits(path, log)):
@@ -450,7 +468,7 @@ def _salvage(path: Path) -> bytes:
     with closing(sqlite3.connect(":memory:", isolation_level=None)) as new:
         new.executescript(f"{_SETTINGS} BEGIN")
         entries = (entry for state in states for entry in sound_entries(state, owner_of(path)))
-        _create(new, map(_row, {_meant(entry): entry for entry in entries}.values()))
+        _create(new, map(_row, {_meant(entry): entry for entry in (*entries, *more)}.values()))
         for state in states:
             with suppress(sqlite3.Error, UnicodeDecodeError), closing(_connect_to_read(state)) as old:
                 new.executemany("REPLACE INTO slots VALUES (?, ?)", old.execute("SELECT name, state FROM slots"))

@@ -13,6 +13,7 @@ from icestake.engines.device.config import Config
 from icestake.errors import LaterError, UserError
 from icestake.files import identity, make_folder
 from icestake.stake.ledger.disk import Changes, DiskError
+from icestake.storage.card import CardDisk
 from icestake.storage.sqlite import SURVEY_SLOT, SqliteDisk
 
 
@@ -24,6 +25,7 @@ def own_disk(config: Config) -> Iterator[SqliteDisk]:
             with suppress(DiskError):  # the stake reports a failing disk, and sets a damaged one aside
                 if disk.is_unmarked():
                     disk.commit(Changes())
+                disk.recover()
             try:
                 yield disk
             finally:
@@ -59,10 +61,8 @@ class _Lock:
             self._file.close()
 
 
-class _SurveyDisk(SqliteDisk):
+class _SurveyDisk(CardDisk):
     """Its peers, times and places would be silently wrong in another survey, so its first commit names its own."""
-
-    is_counted = True
 
     def __init__(self, config: Config, lock: _Lock) -> None:
         super().__init__(config.disk)
