@@ -1,5 +1,6 @@
 """Twenty stakes fill a slow channel whose frames collide. Half lose their disks, and then the other half."""
 
+import shutil
 from pathlib import Path
 
 import numpy as np
@@ -40,3 +41,13 @@ def test_a_dense_crowd_loses_no_reading_to_old_disks_and_a_later_wipe(tmp_path, 
     run_sim(load_scenario(case, seed), tmp_path / "run", 1)
     durable = check_runs(tmp_path / "run", central=False).to_json()["promises"]["durable"]
     assert durable["holds"] and durable["acknowledged"] == 0  # their refills would take 36 to 56 rounds
+
+
+@pytest.mark.parametrize(("case_bps", "bandwidth_bps", "seed"), [(125, 900, 71), (125, 900, 72), (250, 1200, 68)])
+def test_nor_does_it_at_the_slowest_rate_at_which_all_of_it_takes_readings(tmp_path, case_bps, bandwidth_bps, seed):
+    case = shutil.copytree(Path(__file__).parents[1] / "cases" / f"old-disks-at-{case_bps}-bps", tmp_path / "case")
+    text = (case / "scenario.toml").read_text()
+    (case / "scenario.toml").write_text(text.replace(f"bandwidth_bps = {case_bps}", f"bandwidth_bps = {bandwidth_bps}"))
+    run_sim(load_scenario(case / "scenario.toml", seed), tmp_path / "run", 1)
+    durable = check_runs(tmp_path / "run", central=False).to_json()["promises"]["durable"]
+    assert durable["holds"] and durable["acknowledged"] > 100

@@ -350,3 +350,19 @@ def test_only_a_fault_that_cuts_off_a_whole_host_excuses_the_loss_of_a_rack(tmp_
     run = Planted(tmp_path, stakes=12, rounds=24, machines=6, racks=list("aabbcc"), declared=declared)
     verdict = durable(run.reading(0, 2, 90, []))
     assert (verdict.counts["lost"], verdict.figures["exempt"]) == (not exempt, exempt)
+
+
+@pytest.mark.parametrize(
+    ("later", "copies", "holds", "exempt"),
+    [
+        ([wipe(180, [2])], [], False, 0),
+        ([wipe(180, [2])], [3], True, 0),
+        ([wipe(179, [2])], [], True, 1),
+        ([wipe(180, [2, 3])], [], True, 1),  # the keeper's disk went too
+        ([wipe(180, [2]), fault("silence", 50, 100, [2])], [], True, 1),
+    ],
+)
+def test_170_rounds_after_one_end_has_died_a_neighbour_must_have_a_copy(tmp_path, later, copies, holds, exempt):
+    faults = [fault("crash", 10, 2000, [1]) | {"disk": "empty"}, *later]
+    verdict = durable(Planted(tmp_path, stakes=4, rounds=200, faults=faults).reading(1, 2, 90, copies))
+    assert (verdict.holds, verdict.figures["exempt"]) == (holds, exempt)

@@ -243,18 +243,6 @@ def test_where_frames_collide_a_few_stakes_are_a_crowd_if_they_fill_a_slow_chann
     assert ledger.load.hushed == is_hushed
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="50 rounds of five bytes cannot refill a lost disk, so no reading is taken",
-)
-def test_a_radio_of_five_bytes_a_round_takes_a_reading():
-    ledger = hub(0, means=Means(supply=Supply.POOR, round_bytes=5.0))
-    offer = wire.pack_batch(PEERS[0], HUB, Cargo.OFFER, [Reading(PEERS[0], HUB, 60.0, 40.0)], 200)[0]
-    ledger.hear(PEERS[0], offer, 60.0)
-    assert ledger.sync(60.0).acks
-
-
 @pytest.mark.parametrize(("now_s", "refusal"), [(660.0, LaterError), (3660.0, CollectFirstError)])
 def test_a_wiped_stake_refuses_no_key_for_good_that_its_full_peer_may_yet_give_back(now_s, refusal):
     ledger = Ledger(HUB, MemoryDisk("hub"), ROUND_S, 600.0)

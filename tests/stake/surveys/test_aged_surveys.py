@@ -8,6 +8,8 @@ from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
 from icestake.world.scenario import load_scenario
 from tests.open_bugs.marks import expect_failure
+from tests.stake.plots import Plot
+from tests.stake.surveys.test_stake_in_the_sim import judged
 
 CASES = Path(__file__).parents[2] / "cases"
 
@@ -25,3 +27,12 @@ def test_stakes_that_have_drifted_apart_keep_their_readings_through_wipes_days_a
     run_sim(load_scenario(CASES / "drifted-apart" / "scenario.toml"), tmp_path, 1)
     durable = check_runs(tmp_path, central=False).to_json()["promises"]["durable"]
     assert durable["holds"] and durable["exempt"] == 0
+
+
+def test_a_dead_stakes_readings_outlast_a_wipe_of_its_neighbour_three_hours_later(tmp_path):
+    plot = Plot(4, 3, lambda z: 0.5 + 0 * z)
+    dead, wiped = plot.select([4]), plot.select([5])
+    faults = [plot.fault("crash", 40, None, dead, disk="empty"), plot.fault("crash", 215, 1, wiped, disk="empty")]
+    report = judged(plot.scenario(tmp_path, 220, fault=faults), tmp_path / "run")
+    assert any({row["a"], row["b"]} == {"s4", "s5"} for row in report.run.record.table("acks").to_pylist())
+    assert report.promises["durable"].holds and not report.promises["durable"].figures["exempt"]

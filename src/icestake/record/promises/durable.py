@@ -24,6 +24,7 @@ from icestake.record.promises.reading_rules import (
     has_false_clock,
     is_measured,
 )
+from icestake.record.promises.survivors import must_have_copied
 from icestake.record.run import DOWN, Incident, Run
 from icestake.record.shards import Shards
 from icestake.record.tables import SCHEMAS
@@ -317,7 +318,10 @@ def _double_losses(
                 codes, link = np.unique(first * len(machine) + second, return_inverse=True)
                 near, bare = _too_close(reach, np.array(np.divmod(codes, len(machine))), rounds[early], rounds[late])
                 is_cut_off[which] |= near[link]
-                is_unprotected[which] |= bare[link]
+                is_bare = bare[link]
+                if is_bare.any():
+                    is_bare[is_bare] = ~must_have_copied(run, reach, second[is_bare], losses[early], losses[late])
+                is_unprotected[which] |= is_bare
     return is_cut_off, is_unprotected
 
 

@@ -73,13 +73,13 @@ class Reach:
         for day in np.unique(rounds // self._day).tolist():
             todo = np.flatnonzero(rounds // self._day == day)
             distinct, which = np.unique(stakes[todo], return_inverse=True)
-            for others in self._near(distinct, day * self._day).T:
+            for others in self.near(distinct, day * self._day).T:
                 if len(places := todo[~found[todo] & (others[which] >= 0)]):
                     other = others[np.searchsorted(distinct, stakes[places])]
                     found[places] = (other != stakes[places]) & self.live(stakes[places], other, rounds[places])
         return found
 
-    def _near(self, stakes: np.ndarray, first: int) -> np.ndarray:
+    def near(self, stakes: np.ndarray, first: int) -> np.ndarray:
         """For each stake, all that it may be linked to in the day from round `first`, padded with -1."""
         if self._scenario.readings is not None:
             a, b = self._field_links

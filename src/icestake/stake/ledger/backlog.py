@@ -2,6 +2,7 @@
 
 import math
 import random
+from collections.abc import Collection
 
 from icestake.stake.ledger import records as wire
 from icestake.stake.ledger.capacity import (
@@ -39,6 +40,16 @@ TOO_CROWDED = (
     "shares a slow channel with too many stakes to protect any reading, and takes none: "
     "lengthen the rounds, raise the bandwidth, or thin the stakes"
 )
+
+
+def obstacle_of(means: Means, own_address: int, heard: Collection[int], round_s: float) -> str:
+    """Why a stake among these can take no reading at all, if so."""
+    if not means.gets_through(len(heard), round_s):
+        return TOO_CROWDED
+    most_bytes = means.bulk_rounds * means.delivered_bytes
+    if means.is_slow:
+        most_bytes = means.limit_bytes(own_address, heard, round_s)
+    return TOO_SCARCE if most_bytes < LOG_BYTES + SINGLE_BYTES else ""
 
 
 class Load:
@@ -202,9 +213,6 @@ class Load:
         if self._means.shared_bps or not self._hub_bytes:
             self._own_bytes, self._hub_bytes = (limit(each, heard, self._round_s) for each in (self._own, 0))
         means = self._means
-        most_bytes = self._own_bytes if means.is_slow else means.bulk_rounds * means.delivered_bytes
-        self.obstacle = TOO_SCARCE if most_bytes < LOG_BYTES + SINGLE_BYTES else ""  # why it can take no reading at all
-        if not means.gets_through(self.census, self._round_s):
-            self.obstacle = TOO_CROWDED
+        self.obstacle = obstacle_of(means, self._own, heard, self._round_s)
         is_crowd = self.census > CROWD or self._hub_bytes < limit(0, (), self._round_s) or means.is_slow
         self.jammed = is_crowd and self._means.shared_bps > 0  # it is in a crowd whose frames collide
