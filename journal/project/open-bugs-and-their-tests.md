@@ -12,6 +12,8 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 
 | row | bug | test | not shown |
 | --- | --- | --- | --- |
+| K101's rest | a late refill of all neighbours | `though_its_links_have_got_worse` | |
+| K104's, K105's rest | few copies of a dead stake's readings | `survivor_and_its_keeper` | scarce and jammed radios; no room for spares |
 | K102's rest | cut-off hosts acknowledge | `nothing_that_they_alone_hold` | a backup that hides the loss |
 | new | backups of a host and its keepers | `lost_with_both_its_keepers` | |
 | K4 | slow crevasses | `a_short_slow_crevasse_is_found` | |
@@ -86,11 +88,11 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K61 | shear and surges | `stays_open_with_hourly_rounds`, `after_their_ice_slipped`, `a_frozen_receiver_is_named`, `dies_before_a_surge` | |
 | K59, K145 | slow reopening | `the_restart_at_a_change`, `with_a_tight_net`, `outlives_two_wipes` | |
 | K60 | radios that come right | `wrong_from_the_start_and_came_right` | |
-| K62, K149 | scarce radios | `on_800_bytes_an_hour`, `an_unusual_data_sheet`, `five_bytes_a_round`, `short_of_bytes_keeps`, `budget_is_lean` | |
+| K62 | scarce radios | `on_800_bytes_an_hour`, `an_unusual_data_sheet`, `short_of_bytes_keeps`, `budget_is_lean` | |
 | K63 | loose lobes | `a_ridge_keeps_both_images` | |
 | K143 | all keys wait | `one_host_of_twelve_does_not_survive` | 1,000 hosts |
 | K144, K147 | refusals that never end | none | |
-| K148, K150 | late submissions | none | |
+| K148, K150 | late submissions | `six_submissions_in_20_rounds` | an overloaded host |
 
 ## Cases that did not show their bug
 

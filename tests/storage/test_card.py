@@ -2,7 +2,8 @@
 
 import errno
 import os
-from contextlib import closing
+import select
+from contextlib import ExitStack, closing
 from datetime import UTC, datetime
 from pathlib import Path
 from types import SimpleNamespace
@@ -10,7 +11,9 @@ from unittest.mock import patch
 
 import pytest
 
+from icestake.engines.device import control_socket
 from icestake.engines.device.disk import own_disk
+from icestake.engines.device.upkeep import first_listener, put_back
 from icestake.stake.ledger.disk import Changes, DiskError, Entry
 from icestake.stake.ledger.ledger import Ledger
 from icestake.storage.fetched_disk import read_fetched
@@ -100,3 +103,17 @@ def test_a_twin_that_is_taken_away_is_written_again(disk, mishap):
     mishap(twin_of(disk.path))
     disk.commit(Changes(evidence_s=9.0))
     assert set(read_twin(twin_of(disk.path)).held) == set(read_entries(disk.path))
+
+
+def test_a_stake_starts_on_a_card_that_has_become_read_only_and_listens_once_it_can(disk, tmp_path):
+    def read_only(path, mode="r", *more, real=Path.open, **options):
+        if mode != "rb":
+            raise refusal
+        return real(path, mode, *more, **options)
+
+    config, refusal = SimpleNamespace(disk=copy_of(disk.path, tmp_path / "failed")), OSError(errno.EROFS, "read-only")
+    with ExitStack() as stack:
+        with patch.object(Path, "open", read_only), patch("socket.socket.bind", side_effect=refusal):
+            opened = stack.enter_context(card(config.disk))
+            assert opened.peers() and not select.select([first_listener(stack, config)], [], [], 0)[0]
+        assert put_back(stack, config, opened) and control_socket.is_there(config.disk)

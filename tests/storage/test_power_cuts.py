@@ -147,3 +147,10 @@ def test_a_torn_block_while_the_log_is_written_again_takes_no_synced_reading(tmp
         with patch("os.pwrite", pwrite):
             disk.commit(Changes(add=some(1, 6)))
     assert set(outcomes) == {(True, None)}
+
+
+def test_a_damaged_disk_that_cannot_be_copied_is_not_said_to_have_been_read(disk, tmp_path):
+    disk.commit(Changes(add=some(3)))
+    spoil_block(f"{(copy := copy_of(disk.path, tmp_path / 'cut'))}-wal", 0, b"\xff")
+    with patch.object(Path, "write_bytes", side_effect=OSError(28, "No space left on device")):
+        assert "No space left" in salvage(copy)[1]

@@ -27,6 +27,7 @@ from icestake.field.ground import Ground
 from icestake.field.handheld_map import blank_map
 from icestake.field.plan.terrain import read_terrain
 from icestake.files import write_whole
+from icestake.fleet.rounds import refuse_short_rounds
 from icestake.office.authority import KEY_FILE
 from icestake.storage.csv_file import write_csv
 from icestake.storage.sqlite import disk_path
@@ -65,6 +66,8 @@ def provision(
     secret = secrets.token_hex(32) if is_signed and "secret" not in given else None
     with new_fleet(scenario, out, start, name, secret) as fleet:
         fleet.write_stakes(devices_of)
+        sample = load_config(fleet.folder / folder_name(scenario.stakes.ids[0], fleet.scenario) / STAKE_FILE)
+        refuse_short_rounds(sample.told, scenario.stakes.xy, scenario.name)
         fleet.write_waypoints()
         ports = {"radio": "/dev/ttyUSB0", "gps": "/dev/ttyACM0"}
         fleet.write_handheld("handheld", ports | {key: given[key] for key in (*ports, "secret") if key in given})

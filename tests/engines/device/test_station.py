@@ -179,7 +179,8 @@ def test_a_list_of_readings_outlives_a_disk_that_was_set_aside(path, config, tmp
         disk.commit(Changes(add=[Reading(address(config.told.id), 7, 60.0, 45.0, "=key")]))
     assert [icestake(path, "--readings", out).output for _ in range(2)] == [f"Wrote 1 readings to {out}.\n"] * 2
     whole = out.read_text()
-    config.disk.write_bytes(b"ruined" * 1000)
+    for ending in "", "-twin":
+        config.disk.with_name(config.disk.name + ending).write_bytes(b"ruined" * 1000)
     with own_disk(config) as disk:
         disk.set_aside()
     said = icestake(path, "--readings", out).output

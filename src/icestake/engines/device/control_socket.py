@@ -38,7 +38,8 @@ def listening(disk: Path) -> Iterator[socket.socket]:
         try:
             yield listener
         finally:
-            Path(name).unlink(missing_ok=True)
+            with suppress(OSError):
+                Path(name).unlink()
 
 
 def is_there(disk: Path) -> bool:

@@ -1,5 +1,6 @@
 """A real stake's disk, which belongs to one process and one survey."""
 
+import errno
 import fcntl
 import json
 from collections.abc import Iterator
@@ -47,7 +48,7 @@ class _Lock:
         with ExitStack() as stack:
             try:
                 make_folder(self._path.parent)
-                fcntl.flock(file := stack.enter_context(open(self._path, "ab")), fcntl.LOCK_EX | fcntl.LOCK_NB)
+                fcntl.flock(file := stack.enter_context(self._open()), fcntl.LOCK_EX | fcntl.LOCK_NB)
             except BlockingIOError as error:
                 raise LaterError(f"stake {config.told.id!r} is already running on {config.disk}") from error
             except OSError as error:
@@ -55,6 +56,15 @@ class _Lock:
             stack.pop_all()
         self.close()
         self._file = file
+
+    def _open(self) -> BinaryIO:
+        """A card that has failed is mounted read-only, and its stake can still refill its neighbours."""
+        try:
+            return self._path.open("ab")
+        except OSError as error:
+            if error.errno != errno.EROFS or not self._path.exists():
+                raise
+            return self._path.open("rb")
 
     def close(self) -> None:
         if self._file:

@@ -29,7 +29,7 @@ from icestake.engines.device.start import Start
 from icestake.engines.device.status import Status
 from icestake.engines.device.trickle import PIECES
 from icestake.engines.device.updates import PROBLEMS_FILE, Updates
-from icestake.engines.device.upkeep import put_back
+from icestake.engines.device.upkeep import first_listener, put_back
 from icestake.engines.secret import Signer
 from icestake.office.spool import RECEIPTS_FOLDER
 from icestake.stake.clock import logbook
@@ -76,7 +76,7 @@ def _run_until_changed(updates: Updates, clock: Clock, publish: Publish | None, 
         if devices.altimeter:
             port = stack.enter_context(closing(Port("altimeter", devices.altimeter, devices.altimeter_baud)))
             altimeter = Altimeter(port, config.told, clock)
-        listener = stack.enter_context(control_socket.listening(disk.path))
+        listener = first_listener(stack, config)
         signer = Signer(secret, disk.path.with_suffix(".heard"))
         radio = Radio(radio_port, config.told, clock, signer)
         station = Station(config, clock, radio, receiver, listener, altimeter)
