@@ -3,7 +3,9 @@
 import json
 import shutil
 
+import numpy as np
 import pytest
+import rasterio
 
 from icestake.errors import UserError
 from icestake.record.folders import refuse_other_runs
@@ -57,7 +59,8 @@ def test_a_run_goes_on_with_a_table_that_an_earlier_release_took_as_it_stood(tmp
         assert start_run(load_to_rejoin(str(path), None, out), out, HOST, rejoin=True).key == begun.key
 
 
-def test_an_outline_that_was_saved_again_makes_no_other_run(tmp_path, caplog):
+@pytest.mark.parametrize("is_host", [False, True])
+def test_an_outline_that_was_saved_again_makes_no_other_run_and_is_taken_up(tmp_path, is_host):
     def save(indent):
         ring = [[-29.8, 79.4], [-29.7, 79.4], [-29.7, 79.6], [-29.8, 79.4]]
         (tmp_path / "ice.geojson").write_text(json.dumps({"type": "Polygon", "coordinates": [ring]}, indent=indent))
@@ -67,10 +70,27 @@ def test_an_outline_that_was_saved_again_makes_no_other_run(tmp_path, caplog):
     (path := tmp_path / "survey.toml").write_text(path.read_text() + '\n[ground]\noutline = "ice.geojson"')
     begun = start_run(save(None), tmp_path / "run", HOST)
     assert save(2).key == begun.key
-    assert (
-        start_run(load_to_rejoin(str(path), None, tmp_path / "run"), tmp_path / "run", HOST, True).files == begun.files
-    )
-    assert "outline.geojson has been saved again" in caplog.text
+    (stale := tmp_path / "run/scenario/outline.geojson.aux.xml").touch()
+    given = load_to_rejoin(str(path), None, tmp_path / "run") if is_host else save(2)
+    assert start_run(given, tmp_path / "run", HOST, True).key == begun.key
+    assert (tmp_path / "run/scenario/outline.geojson").read_text() == (tmp_path / "ice.geojson").read_text()
+    assert not stale.exists()
+
+
+def test_a_host_that_rejoins_keeps_the_mask_of_its_elevations(tmp_path):
+    load(tmp_path)
+    (tmp_path / "ice.geojson").write_text("{}")
+    layout = {"transform": rasterio.Affine(9, 0, 0, 0, -9, 0), "dtype": "float32"}
+    with (
+        rasterio.Env(GDAL_TIFF_INTERNAL_MASK=False),
+        rasterio.open(tmp_path / "z.tif", "w", "GTiff", 2, 2, 1, **layout) as file,
+    ):
+        file.write_mask(np.eye(2, dtype=bool))
+    ground = '\n[ground]\noutline = "ice.geojson"\nelevation = "z.tif"'
+    (path := tmp_path / "survey.toml").write_text(path.read_text() + ground)
+    for _ in range(2):
+        start_run(load_to_rejoin(str(path), None, tmp_path / "run"), tmp_path / "run", HOST, True)
+        assert (tmp_path / "run/scenario/elevation.tif.msk").exists()
 
 
 def test_a_run_from_before_the_maps_scale_was_derived_goes_on_as_it_began(tmp_path, monkeypatch):

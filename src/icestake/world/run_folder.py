@@ -24,6 +24,7 @@ INSPECTIONS_FOLDER, REGISTER_FOLDER = "inspections", "register"
 CHECKPOINT_FOLDER = "checkpoint"
 CHECKPOINT_MANIFEST = "manifest.json"
 KEPT_FOLDER = "kept"
+_GROUND = ("outline.", "elevation.")
 _MANIFEST = f"{CHECKPOINT_FOLDER}/{CHECKPOINT_MANIFEST}"
 _PARTS = (RUN_FILE, SCENARIO_FOLDER, "estimates", "traffic", "acks", "faults", "disks", "collected", "journal")
 _LATER = ("mirrored", "hosts", "parts", "alarms", "used", "uncollected", "handhelds", "control.json", "host.log")
@@ -53,6 +54,7 @@ def start_run(scenario: Scenario, out: Path, details: dict[str, Any], rejoin: bo
         differing = ["scenario"] * (begun.essence != scenario.essence)
         differing += [key for key in details if held.get(key) != description[key]]
         if not differing:
+            take_ground(scenario, out)
             if begun is scenario:
                 _mend_copy(scenario, out)
             return begun
@@ -77,11 +79,26 @@ def load_to_rejoin(name: str, seed: int | None, out: Path) -> Scenario:
     with suppress(UserError):
         begun = load_scenario(out / SCENARIO_FOLDER / SCENARIO_FILE, as_run=True)
         if (given := load_scenario(name, seed, as_run=True)).essence == begun.essence:
-            for file in (file for file in given.files if file.startswith(("outline.", "elevation."))):
-                if given.files[file] != begun.files.get(file):
-                    log.warning("%s has been saved again; maps use the copy in %s", file, out / SCENARIO_FOLDER)
-            return replace(begun, name=name)
+            ground = {file: content for file, content in given.files.items() if file.startswith(_GROUND)}
+            return replace(begun, name=name, files=begun.files | ground, sources=given.sources)
     return load_scenario(name, seed)
+
+
+def take_ground(scenario: Scenario, out: Path) -> None:
+    """Makes the folder's outline and elevations those of the scenario, with no sidecar of a former file."""
+    folder = out / SCENARIO_FOLDER
+    ground = {name: data for name, data in (scenario.files | scenario.sidecars).items() if name.startswith(_GROUND)}
+    stems = tuple(stem for stem in _GROUND if any(name.startswith(stem) for name in ground))
+    try:
+        for path in folder.glob("*"):
+            if path.name.startswith(stems) and path.name not in ground:
+                path.unlink()
+        for name, data in ground.items():
+            if not ((path := folder / name).is_file() and path.read_bytes() == data):
+                folder.mkdir(exist_ok=True)
+                write_whole(path, data)
+    except OSError as error:
+        raise UserError(f"cannot write the ground's files to {folder}: {error.strerror}") from error
 
 
 def _mend_copy(scenario: Scenario, out: Path) -> None:

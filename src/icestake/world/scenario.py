@@ -68,7 +68,7 @@ class Scenario:
     ground: GroundFiles
     start: datetime | None
     files: dict[str, bytes]  # a self-contained copy, by file name
-    sidecars: dict[str, bytes]  # the rest of the ground's files. Viewers add and remove them, so the digest has none
+    sources: dict[str, Path]  # where its tables and the ground's files were read, by their keys
 
     @property
     def rounds(self) -> int:
@@ -100,6 +100,15 @@ class Scenario:
         """The same for the same scenario and seed, wherever its files lie."""
         parts = (hashlib.blake2b(self.files[name]).digest() for name in sorted(self.files))
         return hashlib.blake2b(b"".join(parts), digest_size=16).hexdigest()
+
+    @cached_property
+    def sidecars(self) -> dict[str, bytes]:
+        """The rest of the ground's files. Viewers add and remove them, so the digest has none."""
+        files: dict[str, bytes] = {}
+        for key in ("outline", "elevation"):
+            if path := self.sources.get(f"ground.{key}"):
+                files |= sidecars(path, key + path.suffix, is_raster=key == "elevation")
+        return files
 
     @cached_property
     def essence(self) -> str:
@@ -183,8 +192,10 @@ def _load(name: str, path: Path, seed: int | None, as_run: bool) -> Scenario:
         ground=settings.ground,
         start=settings.start,
         files=_copy(settings, tables) | ({} if stakes is written else {"stakes.csv": stakes_csv(stakes)}),
-        sidecars={} if as_run else _sidecars(tables),
+        sources={key: each.absolute() for key, each in tables.items()},
     )
+    if not as_run:
+        _ = scenario.sidecars  # read along with their files
     _check_crevasses(scenario, path)
     _check_speeds(scenario, path)
     _check_crowding(scenario, path)
@@ -294,14 +305,6 @@ def _check_crowding(scenario: Scenario, path: Path) -> None:
             f"{path}: radio.range_m of {range_m:g} gives about {links:,.0f} links, and the limit is {MAX_LINKS:,}; "
             "are x and y in metres?"
         )
-
-
-def _sidecars(tables: dict[str, Path]) -> dict[str, bytes]:
-    files: dict[str, bytes] = {}
-    for key in ("outline", "elevation"):
-        if path := tables.get(f"ground.{key}"):
-            files |= sidecars(path, key + path.suffix, is_raster=key == "elevation")
-    return files
 
 
 def _copy(settings: Settings, tables: dict[str, Path]) -> dict[str, bytes]:
