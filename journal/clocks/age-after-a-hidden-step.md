@@ -32,4 +32,4 @@ With no evidence the age is by definition the time since boot, and it need only 
 **A step a little longer than the downtime.** Seed 23016 of a sweep of clock faults sets clocks back 2,094 s in a downtime of 1,632 s. Three stakes then give an age 116 to 158 s too low.
 Their clocks boot 462 s before their crash, so this is not strictly the impossible case. They miss the step because the logbook's last entry can be 20 rounds old.
 With an entry in every wake that seed keeps `widening`, and its 81 stakes make 14,512 commits where they made 4,778. A step of 2,094 s in a downtime of 2,200 s breaks it as before.
-That change is not in the release: it triples the synced writes of every run, and was tried only in the sim. The expected failure is `test_a_step_back_that_is_two_rounds_longer...`.
+[A note without a sync](the-last-wake-is-noted.md) has since done the same.

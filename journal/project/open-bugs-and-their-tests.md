@@ -37,8 +37,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K21 | a traverse bends | none | |
 | K22's rest | a group that is carried off in an outage | `in_an_outage_with_most_of_its_receivers` | |
 | K23 | late `moved` | `on_few_links_is_named` | |
-| K25, K118 | misdated readings | `all_stakes_restart_with_one_wrong_clock`, `test_clock_poll` | whole turns behind |
-| K26, K119 | a clock that is set back | `two_rounds_longer_than_the_downtime` | |
+| K25, K118 | misdated readings | `misdated_far_from_receivers` | under two receivers that give the date |
 | P94 | an age that errs old | `not_much_too_old` | |
 | K113 | one key, two readings | `all_who_recorded_it_lost_their_disks` | |
 | K117 | a restored fleet's folder | `gets_two_numbers_ahead` | |
@@ -52,7 +51,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K122 | `plan` is too hopeful | `foresees_its_stakes_own_share` | |
 | K115 | `plan`'s batteries | `battery_depend_on_the_layout` | |
 | K127's rest | a mistyped position | none | |
-| K33, K133 | no secret, or a stolen one | `without_a_secret_is_refused`, `though_its_only_beacon_lies`, `is_not_taken_a_day_later` | receipts on air |
+| K33, K133 | no secret, or a stolen one | `without_a_secret_is_refused`, `though_its_only_beacon_lies` | receipts on air |
 | K35, K136 | unauthenticated ranging | none | |
 | K29 | a season's storm | none | |
 | K129 | copies are never pruned | `stood_in_during_a_partition` | |
@@ -65,7 +64,6 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K37, K39, K40, K41 | `recovery` | `test_recovery_misses`, `of_instruments_too`, `regain_their_accuracy`, `with_live_altimeters_such_ground`, `weathered_only_by_widening`, `test_audit` | |
 | K38, K141 | `recovery` at full size | none | |
 | K45 | short rounds in a partition | `partition_with_short_rounds` | |
-| known-203 | hourly rounds | `hourly_rounds_with_collisions` | |
 | K46 | a field of crevasses | `a_field_of_crevasses_is_found` | |
 | K139 | batteries miss the season | `would_last_a_season` | |
 | K140 | a gateway's capacity | none | |

@@ -27,15 +27,6 @@ def test_a_survey_with_fixed_altitudes_stays_open_on_an_even_slope_of_3_degrees(
     assert usable[-1].mean() > 0.5
 
 
-def test_hourly_rounds_with_collisions_leave_no_stake_a_day_without_evidence(tmp_path, request):
-    plot = Plot(8, 6, lambda z: 0.1 + z.imag / 2000, round_s=3600, bound=0.8)
-    scenario = plot.scenario(tmp_path, 200, radio={"collisions": True}, ranging={"answer_bytes": 8})
-    report = judged(scenario, tmp_path / "run")
-    assert report.promises["honest"].holds, report.text()
-    expect_failure(request, "no sleep is longer than an hour, so turns only move earlier, until they collide")
-    assert max(report.run.record.table("estimates")["age_s"].to_pylist()) < 86400
-
-
 def test_two_receivers_of_eight_on_a_wrong_datum_leave_half_the_survey_open(tmp_path, request):
     plot = Plot(6, 4, lambda z: 0.5 + 0 * z, receivers=8)
     fault = plot.fault("gps_error", 0, None, plot.select(np.flatnonzero(plot.gps)[:2]), offset_m=[0, 90])

@@ -4,37 +4,16 @@ import shutil
 
 from icestake.stake.ledger.capacity import Means
 from icestake.stake.ledger.ledger import Ledger
-from icestake.stake.ports import Frame
 from tests.engines.host.support import answer, estimates, eventually, fleet, line
 from tests.engines.host.test_batteries import energy
 from tests.open_bugs.marks import expect_failure
 from tests.stake.ledger.net import Net as Ledgers
 from tests.stake.ledger.test_ledger import with_history
 from tests.stake.ledger.test_refusals import outcome
-from tests.stake.net import ROUND_S, Net
+from tests.stake.net import ROUND_S
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
-from tests.stake.test_clock import TURN_S
 from tests.world.support import write
-
-
-def is_heard_after(delay_s: float) -> bool:
-    """A frame is kept from a stake, and played to it so much later, when its sender is gone."""
-    net, recorded = Net({"a": 0j, "b": 40 + 0j}, gps=()), []
-    net.tamper = lambda name, frames: recorded.extend(frames * (name == "b")) or []
-    net.run(12)
-    frame = Frame(recorded[-1].t_s + delay_s, recorded[-1].payload)
-    net.rounds, net.only = int(frame.t_s // ROUND_S), {"a": set()}
-    net.boot("b")
-    net.run(1).tamper = lambda name, _: [frame] * (name == "b")
-    return bool(net.run(1).stakes["b"].neighbours.peers)
-
-
-def test_a_recorded_frame_that_a_stake_never_heard_is_not_taken_a_day_later(request):
-    """A signature would not stop it, since its counter is new to that stake."""
-    assert not is_heard_after(TURN_S / 2)
-    expect_failure(request, "the time in a frame comes round every 29 hours")
-    assert not is_heard_after(TURN_S)
 
 
 def test_a_host_that_has_lost_its_folder_leaves_a_flat_stake_off(tmp_path, request):
@@ -53,12 +32,13 @@ def test_a_host_that_has_lost_its_folder_leaves_a_flat_stake_off(tmp_path, reque
     assert "s0" not in estimates(run)
 
 
-def test_no_reading_is_misdated_after_all_stakes_restart_with_one_wrong_clock(tmp_path, request):
-    plot = Plot(4, 3, lambda z: 0.5 + 0 * z)
-    faults = [plot.fault("crash", 30, 3, {"all": True}), plot.fault("clock", 31, None, {"all": True}, step_s=86400)]
-    acks = judged(plot.scenario(tmp_path, 70, fault=faults), tmp_path / "run").run.record.table("acks")
+def test_no_reading_is_misdated_far_from_receivers_after_all_restart_with_one_wrong_clock(tmp_path, request):
+    plot = Plot(16, 2, lambda z: 0.5 + 0 * z, among=lambda z: z.real < -200)
+    faults = [plot.fault("crash", 10, 3, {"all": True}, disk="empty")]
+    faults += [plot.fault("clock", 11, None, {"all": True}, step_s=86400)]
+    acks = judged(plot.scenario(tmp_path, 25, fault=faults), tmp_path / "run").run.record.table("acks")
     assert len(acks)
-    expect_failure(request, "a receiver's time is not used")
+    expect_failure(request, "stakes range before the receivers' word reaches them")
     assert max(acks["last_s"].to_pylist()) < 80 * ROUND_S
 
 

@@ -22,8 +22,7 @@ from icestake.stake.stake import Stake
 from icestake.storage.memory import MemoryDisk
 from icestake.world.builtin import Layout, survey
 from icestake.world.scenario import load_scenario
-from tests.open_bugs.marks import expect_failure
-from tests.stake.net import BOX, SEED, SHEET
+from tests.stake.net import BOX, ROUND_S, SEED, SHEET, Net
 
 CASES = Path(__file__).parents[1] / "cases"
 DAY_S = 86400
@@ -99,7 +98,7 @@ def test_stakes_that_restart_with_one_wrong_time_take_that_of_those_that_kept_ru
 
 
 @pytest.mark.parametrize(("wrong", "turns", "disk"), [(1, 1, "keep"), (15, 3, "keep"), (3, 1, "empty")])
-def test_a_clock_that_is_whole_turns_of_the_ticks_ahead_is_found_out(tmp_path, request, wrong, turns, disk):
+def test_a_clock_that_is_whole_turns_of_the_ticks_ahead_is_found_out(tmp_path, wrong, turns, disk):
     def faults(ids):
         return [clock(3900, s := {"ids": ids[:wrong]}, step_s=turns * TURN_S), crash(3830, s, disk=disk)]
 
@@ -107,9 +106,6 @@ def test_a_clock_that_is_whole_turns_of_the_ticks_ahead_is_found_out(tmp_path, r
     assert alarmed(report) == set(ids[:wrong])
     assert report.scores.usable[-1].mean() >= 0.9
     assert wrong > 1 or max(report.run.record.table("acks")["last_s"].to_pylist()) < DAY_S
-    if disk == "empty":
-        assert np.delete(report.scores.reach_m[-1], report.run.scenario.stakes.index[ids[0]]).max() < 20
-        expect_failure(request, "a wiped stake with few neighbours can still be wide 24 rounds later")
     assert report.scores.reach_m[-1].max() < 90  # every stake is placed to within the radio's range
     assert report.scores.reach_m[-1].max() < 20
 
@@ -127,6 +123,24 @@ def test_a_clock_that_is_a_whole_turn_behind_is_found_out():
             keeper.agreeing([Message(n, 0, keeper.now_s - 59, 0, body, False, tick) for n, tick, body in others])
             keeper.settle()
     assert [each.now_s for each in keepers] == pytest.approx([TURN_S + timer_s] * 4, abs=5)
+
+
+def is_heard_after(delay_s: float) -> bool:
+    """A frame is kept from a stake, and played to it so much later, when its sender is gone."""
+    net, recorded = Net({"a": 0j, "b": 40 + 0j}, gps=()), []
+    net.tamper = lambda name, frames: recorded.extend(frames * (name == "b")) or []
+    net.run(12)
+    frame = Frame(recorded[-1].t_s + delay_s, recorded[-1].payload)
+    net.rounds, net.only = int(frame.t_s // ROUND_S), {"a": set()}
+    net.boot("b")
+    net.run(1).tamper = lambda name, _: [frame] * (name == "b")
+    return bool(net.run(1).stakes["b"].neighbours.peers)
+
+
+def test_a_recorded_frame_that_a_stake_never_heard_is_not_taken_a_day_later():
+    """To the listener it is the frame of a stake whose clock is a whole turn behind."""
+    assert not is_heard_after(TURN_S / 2)
+    assert not is_heard_after(TURN_S)
 
 
 def test_the_survey_keeps_its_time_though_every_stake_that_has_it_restarts_in_turn(tmp_path):
@@ -316,7 +330,6 @@ def test_a_downtime_that_the_clock_hides_gives_the_age_of_the_short_one_that_it_
     assert len(ages_s[0]) == 10 and ages_s[0] == pytest.approx(ages_s[1], abs=15)  # wakes wander in their rounds
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the disk's last time can be some rounds old")
 def test_a_step_back_that_is_two_rounds_longer_than_the_downtime_is_seen(tmp_path):
     drawn, everyone = survey(Layout(20, gps=4, seed=3), 80), {"all": True}
     drawn.settings["fault"] = [crash(2700, everyone, 2000), clock(2800, everyone, step_s=-2120)]
@@ -329,13 +342,15 @@ def test_a_plain_restart_makes_no_evidence_older_than_its_stake(tmp_path):
     assert all(row["age_s"] <= row["t_s"] + 0.01 for row in rows)
 
 
-def test_a_sound_clock_keeps_its_epoch_through_a_wrong_survey_time_and_a_lost_disk(tmp_path):
+@pytest.mark.parametrize("has_fixes", [False, True])
+def test_a_sound_clock_keeps_its_epoch_through_a_wrong_survey_time_and_a_lost_disk(tmp_path, has_fixes):
     def faults(ids):
         wrong, sound = {"ids": ids[3:]}, {"ids": ids[:3]}
-        return [clock(0, wrong, step_s=DAY_S), crash(0, sound, 600), crash(1500, sound, disk="empty")]
+        outage = [] if has_fixes else [{"kind": "gps_outage", "start_s": 0, "select": ALL}]
+        return [clock(0, wrong, step_s=DAY_S), crash(0, sound, 600), crash(1500, sound, disk="empty"), *outage]
 
     report, ids = run(tmp_path, faults, 40)
-    assert alarmed(report) == set(ids[:3])
+    assert alarmed(report) == set(ids[3:] if has_fixes else ids[:3])
 
 
 def test_drifting_clocks_stay_together_and_within_the_budget(tmp_path):

@@ -29,12 +29,7 @@ def planted_in_turn(folder, faults):
         (1, -1800, False),
         (3, DAY_S, False),
         (1, YEAR_S, True),
-        pytest.param(
-            5,
-            DAY_S,
-            False,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="five clocks make a time sure"),
-        ),
+        (5, DAY_S, False),
     ],
 )
 def test_sound_clocks_outvote_the_wrong_ones_that_were_planted_first(tmp_path, wrong, step_s, restarts):

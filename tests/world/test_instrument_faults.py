@@ -14,7 +14,7 @@ def endless(kind, start_s, *rows, **keys):
 
 def fixes(folder, *faults, duration_s=3660):
     scenario = make(folder, FLOWING, duration_s=duration_s, fault=list(faults))
-    return np.array([fix for wake in drive(scenario) for fix in wake.fixes])
+    return np.array([fix[:3] for wake in drive(scenario) for fix in wake.fixes])
 
 
 def test_fixes_are_offset_and_misdated_only_during_the_fault(tmp_path):

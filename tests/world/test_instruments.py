@@ -61,7 +61,7 @@ def test_gps_has_fixed_bias_and_fresh_noise(tmp_path):
     scenario = make(tmp_path, stakes, duration_s=120, gps={"sigma_m": 0.5, "bias_sigma_m": 0.3, "interval_s": 6})
     wakes = sorted(drive(scenario), key=lambda wake: wake.row)
     fixes = np.array([(a.fixes + b.fixes)[:10] for a, b in zip(wakes[::2], wakes[1::2], strict=True)])
-    errors = fixes[..., 1:] - scenario.ice.xy[:, None]
+    errors = fixes[..., 1:3] - scenario.ice.xy[:, None]
     assert errors.var(axis=1, ddof=1).mean(axis=0) == pytest.approx([0.25, 0.25], rel=0.06)
     assert np.cov(errors.mean(axis=1).T) == pytest.approx((0.09 + 0.025) * np.eye(2), abs=0.017)
 
@@ -95,7 +95,7 @@ def test_every_fix_since_planting_is_handed_over_once_with_its_own_time_and_plac
     wakes, error_s = drive(scenario), Clocks(scenario, np.arange(2)).each()[0].error_s
     last_s = max(wake.t_s for wake in wakes if wake.row == 0)
     expected = [(t_s + error_s, t_s, 0) for t_s in np.arange(70, last_s, 25)]
-    assert np.array([fix for wake in wakes for fix in wake.fixes]) == pytest.approx(np.array(expected))
+    assert np.array([fix[:3] for wake in wakes for fix in wake.fixes]) == pytest.approx(np.array(expected))
     assert not any(wake.fixes for wake in wakes if wake.row == 1)
 
 

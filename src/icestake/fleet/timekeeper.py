@@ -1,7 +1,6 @@
 """Whether a handheld's clock is good enough to read the stakes' news by, and to tell when their word runs out."""
 
 import math
-import zlib
 from collections.abc import Sequence
 
 from icestake.engines.device.config import Config
@@ -36,7 +35,7 @@ class Timekeeper:
 
     def _reads(self, clock_s: float, frame: bytes) -> bool:
         if frame < frames.FIRST:
-            return zlib.crc32(frame, self._survey) == wire.RESIDUE
+            return wire.is_sound(frame, self._survey)
         newest = self._calendar.edition(clock_s + self.lead_s)
         later = range(newest, newest + _EDITIONS_AHEAD + 1)
         edition = next((each for each in later if frames.Editions(self._survey, each).is_sound(frame)), None)

@@ -165,7 +165,7 @@ class Incarnation:
         messages = clock.agreeing(all_heard)
         if deframer.dropped.bit_length() > dropped.bit_length():
             self.notes.append(f"dropped {deframer.dropped} damaged or foreign frames so far")
-        if has_fixes or len(messages) < len(all_heard):
+        if has_fixes or clock.has_news or len(messages) < len(all_heard):
             gear.stir(AWAKE)
         if self._model.sheet.radio.collisions:
             load = self.ledger.load

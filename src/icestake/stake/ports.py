@@ -141,6 +141,7 @@ class Fix(NamedTuple):
     t_s: float
     x: float
     y: float
+    sky_s: float | None = None  # the survey's time by the receiver itself, if that gives the date
 
 
 class Gauges(NamedTuple):

@@ -149,7 +149,8 @@ class Stake:
         wake_on = life.wake_on + self._reporter.wake_on if rounds > 1 else ()
         if self._set_aside and any(each.fits(payload) for _, payload in self._set_aside[0] for each in wake_on):
             rounds = 1
-        rounds = clock.sleep_rounds = max(rounds, timetable.least_rounds if timetable else 1)
+        least, most = (timetable.least_rounds, timetable.most_rounds) if timetable else (1, rounds)
+        rounds = clock.sleep_rounds = max(min(rounds, most), least)
         if timetable:
             return timetable.sleep(rounds, has_spoken, life)._replace(wake_on=wake_on)
         if rounds == 1:

@@ -18,7 +18,7 @@ class MemoryDisk:
     To crash a stake, build a new one on the same disk; to wipe it, on a new disk; to roll it back, on a `copy`.
     """
 
-    __slots__ = ("_evidence_s", "_links", "_memo", "_others", "_slots", "_submitted", "owner", "syncs")
+    __slots__ = ("_evidence_s", "_links", "_memo", "_note", "_others", "_slots", "_submitted", "owner", "syncs")
 
     def __init__(self, stake_id: str) -> None:
         self.owner, self.syncs = address(stake_id), 0
@@ -30,7 +30,7 @@ class MemoryDisk:
         self._others: dict[int, dict[Reading, Entry]] = {}  # submitted readings
         self._submitted: dict[str, Reading] = {}
         self._evidence_s: float | None = None
-        self._memo = b""
+        self._memo = self._note = b""
         self._slots: dict[str, bytes] = {}
 
     def copy(self) -> "MemoryDisk":
@@ -40,6 +40,7 @@ class MemoryDisk:
         twin._links = {peer: {ends: rows[:] for ends, rows in log.items()} for peer, log in self._links.items()}
         twin._others = {peer: dict(entries) for peer, entries in self._others.items()}
         twin._submitted, twin._slots, twin.syncs = dict(self._submitted), dict(self._slots), 0
+        twin._note = self._note
         return twin
 
     def commit(self, changes: Changes) -> None:
@@ -86,6 +87,12 @@ class MemoryDisk:
 
     def evidence_s(self) -> float | None:
         return self._evidence_s
+
+    def jot(self, note: bytes) -> None:
+        self._note = note
+
+    def jotted(self) -> bytes:
+        return self._note
 
     def is_synced(self) -> bool:
         return True

@@ -15,7 +15,7 @@ from icestake.errors import UserError
 from icestake.files import identity, make_folder, read_around, refuse_unreadable, sync_folder, write_whole
 from icestake.stake.ledger.disk import ALL_TIME_S, Changes, DiskDamagedError, DiskError, Entry, each_once
 from icestake.stake.ports import Reading, address
-from icestake.storage import twin, wal
+from icestake.storage import jotting, twin, wal
 from icestake.storage.shadow import Shadow
 
 FORMAT_VERSION = 2
@@ -151,6 +151,12 @@ class SqliteDisk:
 
     def evidence_s(self) -> float | None:
         return self._cell("stake", "evidence_s", "real")
+
+    def jot(self, note: bytes) -> None:
+        jotting.write(self._file.removesuffix(SUFFIX), note)
+
+    def jotted(self) -> bytes:
+        return jotting.read(self._file.removesuffix(SUFFIX))
 
     def is_synced(self) -> bool:
         with self._open():

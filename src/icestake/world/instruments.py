@@ -112,13 +112,13 @@ class Receivers:
         return owner[order], t_s[order]
 
     def _reported(self, stakes: np.ndarray, t_s: np.ndarray) -> np.ndarray:
-        """The stamp, x and y of each fix, with what faults do to them."""
-        taken_s, errors = t_s.copy(), np.zeros((len(stakes), 3))
+        """The stamp, x, y and own time of each fix, with what faults do to them."""
+        taken_s, errors = t_s.copy(), np.zeros((len(stakes), 4))
         for fault, spoiled in self._spoiled(stakes, t_s):
-            errors[spoiled] += (fault.time_error_s, *fault.offset_m)
+            errors[spoiled] += (fault.time_error_s, *fault.offset_m, fault.time_error_s)
             for place in np.flatnonzero(spoiled & fault.frozen).tolist():
                 taken_s[place] = self._last_sound_s(int(stakes[place]), t_s[place])
-        return np.column_stack([self._clocks.read(stakes, t_s), self.positions(stakes, taken_s)]) + errors
+        return np.column_stack([self._clocks.read(stakes, t_s), self.positions(stakes, taken_s), t_s]) + errors
 
     def _spoiled(self, stakes: np.ndarray, t_s: np.ndarray) -> Iterator[tuple[Fault, np.ndarray]]:
         for number, fault, selected in self._errors:

@@ -237,7 +237,7 @@ def test_fixes_are_projected_and_thinned_to_the_data_sheets_interval(cable, port
         tell(cable, receiver, sentence("GPGSV,1,1,00") + gga(9.01, 46.5, quality=0) + gga(9.0, 46.5, t_s=timer.t_s))
     fixes = receiver.take_fixes()
     assert [fix.t_s for fix in fixes] == [0, 540, 1140, 1740, 2340, 2940]
-    assert fixes[0][1:] == pytest.approx((500_000, 5_149_603.4), abs=1)
+    assert fixes[0][1:3] == pytest.approx((500_000, 5_149_603.4), abs=1)
     assert receiver.problem is None
 
 
@@ -306,7 +306,7 @@ def test_one_datum_transformation_serves_the_whole_survey(cable, port, config):
     for timer.t_s, lat in ((0, 47.0999), (600, 47.0999), (1200, 47.1001)):
         tell(cable, receiver, gga(10.5, lat, t_s=timer.t_s))
     south, north = receiver.take_fixes()
-    assert math.dist(south[1:], north[1:]) == pytest.approx(22.2, abs=0.1)
+    assert math.dist(south[1:3], north[1:3]) == pytest.approx(22.2, abs=0.1)
 
 
 def costly_answers(path):

@@ -15,6 +15,8 @@ from icestake.stake.stake import Stake
 from icestake.world.builtin import Layout, survey
 from icestake.world.scenario import load_scenario
 from tests.stake.net import BOX, ROUND_S
+from tests.stake.plots import Plot
+from tests.stake.surveys.test_stake_in_the_sim import judged
 
 MODEL = model_of(DataSheet(RadioSheet(collisions=True, clock_drift_ppm=20)), BOX, ROUND_S)
 
@@ -99,3 +101,11 @@ def test_turns_get_more_of_a_cold_starts_frames_through(tmp_path, monkeypatch):
     in_turns = heard_per_frame(tmp_path / "turns")
     monkeypatch.setattr(timetable, "FEWEST_TURNS", math.inf)
     assert in_turns > 1.15 * heard_per_frame(tmp_path / "at random")
+
+
+def test_hourly_rounds_with_collisions_leave_no_stake_a_day_without_evidence(tmp_path):
+    plot = Plot(8, 6, lambda z: 0.1 + z.imag / 2000, round_s=3600, bound=0.8)
+    scenario = plot.scenario(tmp_path, 200, radio={"collisions": True}, ranging={"answer_bytes": 8})
+    report = judged(scenario, tmp_path / "run")
+    assert report.promises["honest"].holds, report.text()
+    assert max(report.run.record.table("estimates")["age_s"].to_pylist()) < 86400

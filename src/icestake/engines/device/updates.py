@@ -4,7 +4,6 @@ import logging
 import math
 import os
 import random
-import zlib
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import replace
@@ -31,7 +30,7 @@ log = logging.getLogger(__name__)
 def _stranger(payload: bytes, seed: int) -> bytes:
     """The address and boot number of a stake whose frame has other settings in its checksum, or else nothing."""
     is_stakes = len(payload) >= wire.FRAMING_BYTES and wire.ANY_FRAME[0].fits(payload)
-    return payload[1 : 2 + ADDRESS_BYTES] if is_stakes and zlib.crc32(payload, seed) != wire.RESIDUE else b""
+    return payload[1 : 2 + ADDRESS_BYTES] if is_stakes and not wire.is_sound(payload, seed) else b""
 
 
 class Updates:

@@ -63,7 +63,7 @@ class Choice:
         self._shift = new_clouds()
         self.rival_m2 = 0.0  # what a lone mode must allow for its own reflection, or for ...
         self._overruled: Gaussian | None = None  # ... an image that its peers deny
-        self._flip_m2, self._flip_round, self._flip_links = 0.0, 0, 0  # the widest such side of late
+        self._flip_m2, self._flip_round, self._flip_peers = 0.0, 0, 0  # the widest such side of late
         self._was_linked = False  # two links or more have held a mode, since there was last none
         self.links = 0  # that held a mode in its last step
 
@@ -125,12 +125,12 @@ class Choice:
         image = self._overruled
         image_m2 = (abs(image.mean - mode.world.mean) / DEVIATIONS) ** 2 + image.v if image else 0.0
         flip_m2, now = self._messages.flip_m2(mode), self._neighbours.round
-        is_open = self._messages.blames_unplaced()
-        is_outgrown = self.links > max(self._flip_links + 1, FEW)  # as when the peers are back after a restart
+        is_open, placed = self._messages.blames_unplaced(), self._messages.count(1)
+        is_outgrown = placed > max(self._flip_peers + 1, FEW)  # as when the peers are back after a restart
         if not (self.held or is_open) or is_outgrown or now > self._flip_round + FLIP_ROUNDS:
             self._flip_m2 = 0.0
         if flip_m2 > 0.5 * self._flip_m2 and (is_open or (self.held and self._messages.all_placed())):
-            self._flip_m2, self._flip_round, self._flip_links = flip_m2, now, self.links
+            self._flip_m2, self._flip_round, self._flip_peers = flip_m2, now, placed
         disputed_m2 = inherited_m2(self._neighbours, self._anchors.frame, self.links, self._model.nlos_mean_m)
         return max(flip_m2, self._flip_m2, self._anchors.twin_m2, image_m2, disputed_m2 * (self.held or is_open))
 

@@ -10,6 +10,7 @@ _POLL = struct.Struct("<Bd")  # follows, until the count is full
 CLAIM_SIZES = _CALL.size, _CALL.size + _POLL.size
 MOST_CLOCKS = 8  # that are counted for one time
 SURE_CLOCKS = MOST_CLOCKS // 2 + 1  # cannot be outnumbered, so a district that restarts with one wrong time yields
+_FIXED = 0x80  # a flag beside the backing
 _LATEST_S = 2.0**39
 _GUESSED = -2 * _LATEST_S
 
@@ -21,17 +22,25 @@ class Claim(NamedTuple):
     backing: int
     clocks: int = MOST_CLOCKS  # that are known to show it
     own_lead_s: float = 0.0  # of the claimant's own clock over it; NaN if that clock is known to be wrong
+    is_fixed: bool = False  # receivers have shown it
 
     def pack(self) -> bytes:
-        return _CALL.pack(*self[:4]) + (_POLL.pack(*self[4:]) if self.clocks < MOST_CLOCKS else b"")
+        call = _CALL.pack(*self[:3], self.backing | _FIXED * self.is_fixed)
+        return call + (_POLL.pack(self.clocks, self.own_lead_s) if self.clocks < MOST_CLOCKS else b"")
 
     def outnumbers(self, other: "Claim") -> bool:
         """Counts lag behind each other, so it takes twice as many clocks. One alone proves nothing."""
         return self.clocks >= 2 * max(other.clocks, 1)
 
-    def beats(self, other: "Claim", margin_s: float) -> bool:
-        """Clocks decide. Failing that a shared time beats a lone one, and then one kept longer by the margin."""
-        if self.outnumbers(other) or other.outnumbers(self):
+    def beats(self, other: "Claim", margin_s: float, far_s: float = 0.0) -> bool:
+        """Receivers decide between times that are `far_s` apart, and then clocks do.
+
+        Failing that a shared time beats a lone one, and then one kept longer by the margin.
+        """
+        if self.is_fixed != other.is_fixed and abs(self.time_s - other.time_s) > far_s:
+            return self.is_fixed
+        are_counted = not (self.is_fixed and other.is_fixed)  # a time that receivers set claims every clock
+        if are_counted and (self.outnumbers(other) or other.outnumbers(self)):
             return self.clocks > other.clocks
         if bool(self.clocks) != bool(other.clocks) and abs(self.kept_s - other.kept_s) <= margin_s:
             return bool(self.clocks)  # stakes that stopped together guess alike, so their sharing it proves nothing
@@ -54,5 +63,6 @@ def unpack_claim(body: bytes) -> Claim | None:
     if len(body) not in CLAIM_SIZES:
         return None
     claim = Claim(*_CALL.unpack_from(body), *(_POLL.unpack(body[_CALL.size :]) if body[_CALL.size :] else ()))
+    claim = claim._replace(backing=claim.backing & ~_FIXED, is_fixed=claim.backing >= _FIXED)
     is_sound = abs(claim.time_s) < _LATEST_S and math.isfinite(claim.kept_s + claim.merit) and claim.backing <= AGREED
     return claim if is_sound and claim.clocks <= MOST_CLOCKS else None

@@ -17,6 +17,7 @@ UNSEEN_SHARE = 2 / 3  # of the time for which a disk has had evidence
 MOST_CLOCK_ERROR_S = 150.0  # clocks that are worse than this are not trusted to agree, or to know the first hour
 _SLOT = "clock"
 _ENTRY = struct.Struct("<7d")
+_WAKE = struct.Struct("<2d")
 _LEAD_SLOT, _LEAD = "clock lead", struct.Struct("<d")
 
 
@@ -69,7 +70,21 @@ def has_entry(disk: Disk) -> bool:
 
 
 def last_time_s(disk: Disk) -> float:
-    return last.time_s if (last := _load(disk)) else 0.0
+    """Of its last entry. Infinity on a new disk."""
+    return last.time_s if (last := _load(disk)) else math.inf
+
+
+def note_wake(disk: Disk, entry_s: float, now_s: float) -> None:
+    """The note names the last entry by its time, so it counts for no other."""
+    disk.jot(_WAKE.pack(entry_s, now_s))
+
+
+def _last_wake_s(disk: Disk, last: Entry) -> float:
+    with contextlib.suppress(struct.error):
+        entry_s, woke_s = _WAKE.unpack(disk.jotted())
+        if entry_s == last.time_s:
+            return woke_s
+    return -math.inf
 
 
 def unseen_s(last: Entry, evidence_s: float | None, lease_s: float) -> float:
@@ -96,7 +111,8 @@ def at_boot(disk: Disk, clock_s: float, model: Model, tolerance_s: float) -> tup
         last = last._replace(doubt_s=doubt_s, budget_s=max(last.budget_s, RUSH_S))
     floor_s = last.time_s if evidence_s is None else max(last.time_s, evidence_s)
     offsets_s = [last.offset_s, 0.0] if abs(last.offset_s) > tolerance_s else [last.offset_s]  # it may have been mended
-    possible_s = [offset_s for offset_s in offsets_s if clock_s + offset_s >= floor_s - 1.0]
+    earliest_s = max(floor_s, _last_wake_s(disk, last)) - 1.0
+    possible_s = [offset_s for offset_s in offsets_s if clock_s + offset_s >= earliest_s]
     if possible_s:
         offset_s = min(possible_s)
         doubt_s = last.doubt_s + max(possible_s) - offset_s

@@ -2,13 +2,13 @@
 
 The clock is believed only at boot; from there the boot timer carries the time. Every frame shows its sender's time as
 a tick, and frames of another time are not acted on. They start an election, and its loser begins a new life.
-Ticks go round, so in a survey that is older than one turn of them, stakes also state their whole time now and then.
+Receivers overrule any number of clocks.
 """
 
 import math
 from collections.abc import Sequence
 
-from icestake.stake.clock import logbook
+from icestake.stake.clock import logbook, objections
 from icestake.stake.clock.election import (
     AGREED,
     ALONE,
@@ -32,8 +32,8 @@ TOLERANCE_TICKS = 16
 YOUNG_ROUNDS = 5  # times kept for spans this close are equally old
 LATELY_ROUNDS = 30
 CALL_ROUNDS, CALLERS = 2, 8  # a stake states its time at most this often, and in a crowd about this many do
-WHOLE_ROUNDS = 128  # the longest between two such statements
-LOST_ROUNDS = 8  # a new disk needs its bytes for its refill, and states its time only if it then still has no place
+LONG_DOWNTIME_S = 3600.0  # may be a short one and a clock that has jumped ahead, as to another time zone
+LEAST_FAR_S = 150.0  # beyond two tolerances. A smaller error is not worth a new life for every stake
 NEAR_TICKS = 20  # at the edge of the tolerance only one of two stakes may dissent, so these are slewed to as well
 SLEW_RATE = 0.1  # seconds a second
 # A tick also shows a standing: its time began with the survey, or its sender is repaying the first hour's head start
@@ -42,6 +42,7 @@ PLAIN, PROVEN, REPAYING = range(3)
 NEW_DISK_S = 600.0  # an older one would owe so much at once that it fell silent
 BORROWED_BOOTS = range(251, 256)  # the boot numbers of lives whose own clock does not show their time
 _STATEMENT_SIZES = {wire.SECTION_BYTES + size for size in CLAIM_SIZES}
+_OBJECTION_SIZES = {wire.SECTION_BYTES + size for size in objections.SIZES}
 _STEP_S = 0.005  # clock and timer are not read at quite the same moment
 
 
@@ -63,7 +64,7 @@ class Timekeeper:
         self._slew = Slew(self._usual_s - max(apart_s - model.round_s / 4, 0.0) + self._tick_s, self._trip_s)
         self._drift, self._survey_radius_m = radio.clock_drift_ppm * 1e-6, model.box_radius_m
         self._lease_s = logbook.LEASE_ROUNDS * model.round_s
-        self._turn_s, last_s = wire.TICKS * self._tick_s - 2 * self.tolerance_s, logbook.last_time_s(disk)
+        last_s = logbook.last_time_s(disk)
         entry, self._is_guess = logbook.at_boot(disk, clock_s, model, self.tolerance_s)
         self.now_s, self._offset_s, epoch, self._doubt_s, self._blind_s, self._budget_from_s, self._first_s = entry
         # The epoch never follows the neighbours' time, which a lost disk would forget. It counts on from the
@@ -86,11 +87,9 @@ class Timekeeper:
         self.rounds = 1  # ... and how many of them have passed. A pause beyond that counts for none
         self._began_s = 0.0  # by the timer: when the stake's round did
         self.is_steady = True  # since the last wake, the clock has not stepped and the time has not slewed
-        # After so long a downtime, a clock that is whole turns ahead shows the right ticks.
-        self._may_be_turns_off = self._is_unconfirmed = self.now_s - last_s >= self._turn_s
-        self._is_new_disk, self._whole_wake = not last_s, 1 + own_address % WHOLE_ROUNDS
-        if self._may_be_turns_off:
-            self._whole_wake = LOST_ROUNDS if self._is_new_disk else 1
+        self._was_long_off = self.now_s - last_s >= max(LONG_DOWNTIME_S, self._lease_s)
+        self._objections = objections.Objections(own_address, self.tolerance_s)
+        self._is_fixed = self._is_denied = False  # receivers have shown this time; its own shows another
         lead_s = math.nan if self._is_guess else logbook.stored_lead_s(disk)  # a guess is no witness
         self._poll = Poll(own_address, self.now_s + (lead_s if self.is_clock_wrong else 0.0), self.tolerance_s)
         self._poll.review(self.now_s, MOST_CLOCKS * (radio.clock_error_s > logbook.MOST_CLOCK_ERROR_S))
@@ -110,7 +109,7 @@ class Timekeeper:
 
     @property
     def tick(self) -> int:
-        return 1 + math.floor(self.now_s / self._tick_s) % wire.TICKS + wire.TICKS * self._standing
+        return 1 + math.floor(self.now_s / self._tick_s) % wire.ALL_TICKS + wire.ALL_TICKS * self._standing
 
     @property
     def _standing(self) -> int:
@@ -125,15 +124,20 @@ class Timekeeper:
 
     @property
     def is_clock_wrong(self) -> bool:
-        return abs(self._offset_s) > self.tolerance_s
+        return abs(self._offset_s) > self.tolerance_s or self._is_denied
+
+    @property
+    def has_news(self) -> bool:
+        """Whether it needs `settle` and `call` in this wake."""
+        return self._objections.is_due(self._round)
 
     @property
     def may_date(self) -> bool:
         """Whether the time is sure enough to be stored with a reading."""
-        if self._poll.is_tied(self._origin_s, self._round):
+        if self._poll.is_tied(self._origin_s, self._round) or self._objections.is_open(self._round):
             return False
         is_young = self._timer_s - self._kept_from_s < YOUNG_ROUNDS * self._round_s
-        is_waiting = self._is_unconfirmed and not self._is_new_disk
+        is_waiting = self._was_long_off and not (self._is_proven or self._is_fixed)
         return not (is_young and (self._is_guess or is_waiting or self._disputed == self._round))
 
     def between_wakes(self, clock_s: float) -> float:
@@ -169,15 +173,18 @@ class Timekeeper:
         self.is_steady = was_steady and self._offset_s == old_offset_s
         if self.now_s >= self._save_s or is_news:
             self._save()
-        if not (self._offset_s or old_offset_s):
-            return frames, fixes
+        logbook.note_wake(self._disk, self._entry_s, self.now_s)
 
         def restamped(t_s: float) -> float:
             is_before_step = last_s - self._usual_s <= t_s + old_offset_s <= self.now_s
             return t_s + (old_offset_s if is_before_step else self._offset_s)
 
-        frames = [Frame(restamped(t_s), payload) for t_s, payload in frames]
-        return frames, [fix._replace(t_s=restamped(fix.t_s)) for fix in fixes]
+        if self._offset_s or old_offset_s:
+            frames = [Frame(restamped(t_s), payload) for t_s, payload in frames]
+            fixes = [fix._replace(t_s=restamped(fix.t_s)) for fix in fixes]
+        if fixes and abs(step_s) <= self._usual_s:  # a step may have spoilt the stamp
+            self._check_by(fixes[-1])
+        return frames, fixes
 
     def agreeing(self, messages: list[wire.Message]) -> list[wire.Message]:
         """The messages of stakes that have this time, and of radios that claim none."""
@@ -185,39 +192,42 @@ class Timekeeper:
         kept = [
             each
             for each in messages
-            if (each.tick - each.t_s / tick_s + TOLERANCE_TICKS) % wire.TICKS <= width or not each.tick
+            if (each.tick - each.t_s / tick_s + TOLERANCE_TICKS) % wire.ALL_TICKS <= width or not each.tick
         ]
-        if stating := list(filter(_is_statement, kept)):
-            turns_off = {each.sender for each in stating if not self._has_the_whole_time(each, len(messages))}
-            kept = [each for each in kept if each.sender not in turns_off]
+        for each in kept:
+            if len(each.body) in _OBJECTION_SIZES and each.body[0] == wire.TIME:
+                self._hear_objections(each)
         if self._poll.clocks < MOST_CLOCKS:
             self._count_clocks(kept)
         self._slew.hear(self._round, messages)
         if messages and (self._agreed is None or self._round % SAMPLE_ROUNDS < self.rounds):
             self._sample(messages)
         if not self._is_proven:
-            self._learn_the_hour({(each.tick - 1) // wire.TICKS for each in kept if self._is_fresh(each)})
+            self._learn_the_hour({(each.tick - 1) // wire.ALL_TICKS for each in kept if self._is_fresh(each)})
         if len(kept) < len(messages):
             self._dispute(set(messages).difference(kept), len(messages))
         return kept
 
     def shows_if_wrong(self, message: wire.Message) -> bool:
         """Whether `agreeing` would surely hold it back if it were of a far other time."""
-        ticks = math.remainder(message.tick - message.t_s / self._tick_s, wire.TICKS)
+        ticks = math.remainder(message.tick - message.t_s / self._tick_s, wire.ALL_TICKS)
         return bool(message.tick) and (abs(ticks) > 2 * NEAR_TICKS or _is_statement(message))
 
     def settle(self) -> bool:
         """True if another time has won. All that the stake holds in the old time is then void."""
-        poll = self._poll
-        if not self._rivals and (poll.is_sure or poll.backs(self._origin_s)):
+        poll, seconded_s = self._poll, self._objections.seconded_s()
+        if seconded_s is None and not self._rivals and (poll.is_sure or poll.backs(self._origin_s)):
             return False
         best = own = self._claim()
         shown = Claim(poll.own_s + self._timer_s, 0.0, merit_of(poll.own_s, False), AGREED, poll.count(poll.own_s))
-        if shown.outnumbers(own):
+        if seconded_s is not None:
+            best = Claim(seconded_s + self._timer_s, 0.0, merit_of(seconded_s, False), AGREED, is_fixed=True)
+        elif shown.outnumbers(own) and not own.is_fixed:
             best = shown
         for told in self._rivals:
             rival = told._replace(clocks=max(told.clocks, poll.count(told.time_s - self._timer_s)))
-            best = rival if rival.beats(best, YOUNG_ROUNDS * self._round_s) else best
+            far_s = self._far_s(rival.time_s if rival.is_fixed else best.time_s)
+            best = rival if rival.beats(best, YOUNG_ROUNDS * self._round_s, far_s) else best
         if best is own or abs(best.time_s - self.now_s) < self.tolerance_s / 2:
             return False
         self._shift(best.time_s - self.now_s)
@@ -227,8 +237,8 @@ class Timekeeper:
         self._merit, self._agreed, self._slew_s, self._evidence_s = best.merit, self._round, 0.0, None
         # By either time, the first hour's head start may still have to be repaid.
         self._skip_budget(max(min(self.budget_s, self.now_s), RUSH_S))
-        self._is_proven, self._may_be_turns_off, self._is_unconfirmed = False, self.now_s >= self._turn_s, False
-        self._whole_wake = self._round + 1 if self._may_be_turns_off else self._whole_wake
+        self._is_proven = self._was_long_off = self._is_denied = False
+        self._is_fixed, self._objections = best.is_fixed, objections.Objections(self._own, self.tolerance_s)
         self._slew.leads.clear()
         self._save()
         return True
@@ -241,13 +251,9 @@ class Timekeeper:
         budget.refill(self.budget_s)
 
     def call(self) -> bytes:
-        """This stake's claim, if it is due to state it in this wake, or else its word that the neighbours lag."""
-        if self._is_unconfirmed and self._is_new_disk and self._is_placed:
-            self._is_unconfirmed = False
-            self._whole_wake = self._round + (WHOLE_ROUNDS + self._own % WHOLE_ROUNDS) // 2
-        if self._round >= self._whole_wake and self.now_s >= self._turn_s:
-            is_early = self._is_unconfirmed and self._round < WHOLE_ROUNDS
-            self._called, self._whole_wake = self._round, self._round + (self._round if is_early else WHOLE_ROUNDS)
+        """What is due in this wake: receivers' objections, its own claim, or its word that the neighbours lag."""
+        if self.has_news:
+            return self._objections.say(self._timer_s, self._round)
         if self._poll.objects(self._origin_s, self._round):
             self._called = self._round
         return self._claim().pack() if self._called == self._round else self._slew.say(self._round)
@@ -282,22 +288,27 @@ class Timekeeper:
         epoch = math.floor(max(self._least_epoch, self._epoch_from_s + self._timer_s))
         return estimate if epoch == estimate.epoch else estimate._replace(epoch=epoch)
 
-    def _has_the_whole_time(self, message: wire.Message, heard: int) -> bool:
-        """For a claim whose tick agrees. A time that is proven answers one that is not, which can then be proven."""
-        if not (claim := self._claim_in(message)):
-            return True
-        if abs(claim.time_s - self.now_s) >= self._turn_s:
-            return False
-        self._is_unconfirmed = False
-        if (message.tick - 1) // wire.TICKS == PROVEN:
-            self._may_be_turns_off = False
-        elif self._is_proven and self._has_its_turn(heard):
-            self._whole_wake = self._round
-        return True
+    def _far_s(self, true_s: float) -> float:
+        """The error from which receivers overrule a time. Sound clocks drift less."""
+        return 2 * self.tolerance_s + LEAST_FAR_S + self._drift * abs(true_s)
+
+    def _check_by(self, fix: Fix) -> None:
+        is_current = -self._usual_s <= self.now_s - fix.t_s <= self._lease_s
+        if fix.sky_s is None or not is_current or not 0 <= fix.sky_s < objections.LATEST_S or self._is_fixed:
+            return
+        lead_s = fix.sky_s - fix.t_s
+        self._is_fixed, self._is_denied = abs(lead_s) <= self.tolerance_s, abs(lead_s) > self._far_s(fix.sky_s)
+        if self._is_denied:
+            self._objections.raise_own(self._origin_s + lead_s, self._round)
+
+    def _hear_objections(self, message: wire.Message) -> None:
+        if self._is_fresh(message) and not self._is_fixed:
+            sent_s = message.t_s - self._trip_s - self._origin_s
+            self._objections.hear(message.body[wire.SECTION_BYTES :], sent_s, self._round)
 
     def _learn_the_hour(self, standings: set[int]) -> None:
         """A new disk had only the clock's word that the first hour is over. A neighbour's disk may know better."""
-        if PROVEN in standings and not self._may_be_turns_off:
+        if PROVEN in standings:
             self._is_proven, self._kept_from_s = True, min(self._kept_from_s, self._timer_s - self.now_s)
             self._skip_budget(max(self.budget_s, self.now_s - self.tolerance_s))
             if 0 < self._doubt_s < logbook.UNKNOWN_DOWNTIME_S and self._round > 1 and not self.is_clock_wrong:
@@ -319,7 +330,7 @@ class Timekeeper:
         if self._agreed is not None:
             backing = AGREED if self._round - self._agreed <= LATELY_ROUNDS else ONCE_AGREED
         kept_s = self._timer_s - self._kept_from_s
-        return Claim(self.now_s, kept_s, self._merit, backing, self._poll.clocks, self._own_lead_s)
+        return Claim(self.now_s, kept_s, self._merit, backing, self._poll.clocks, self._own_lead_s, self._is_fixed)
 
     @property
     def _own_lead_s(self) -> float:
@@ -331,7 +342,7 @@ class Timekeeper:
         for each in agreeing:
             if each.body[:1] == bytes([wire.TIME]) and (claim := self._polled(each)):
                 told = max(told, claim.clocks)
-            elif each.tick and each.boot not in BORROWED_BOOTS and not self._is_unconfirmed:
+            elif each.tick and each.boot not in BORROWED_BOOTS:
                 self._poll.hear(each.sender, self._origin_s, self._round)
         self._poll.review(self._origin_s, told)
 
@@ -366,7 +377,7 @@ class Timekeeper:
 
     def _sample(self, messages: list[wire.Message]) -> None:
         for each in messages:
-            ticks = (each.tick - each.t_s / self._tick_s + NEAR_TICKS) % wire.TICKS - NEAR_TICKS
+            ticks = (each.tick - each.t_s / self._tick_s + NEAR_TICKS) % wire.ALL_TICKS - NEAR_TICKS
             if each.tick and ticks <= NEAR_TICKS:
                 self._slew.leads[each.sender], self._agreed = (ticks - 0.5) * self._tick_s + self._trip_s, self._round
         self._slew_s = self._slew_s or self._slew.decide(self._round)
@@ -380,6 +391,7 @@ class Timekeeper:
         logbook.save_lead(self._disk, self._own_lead_s)
         stored_s = logbook.stored_evidence_s(self._disk)
         logbook.save(self._disk, entry, self.now_s if stored_s is not None and stored_s > self.now_s else None)
-        # A clock that is set back to after this entry goes unseen, so it must not get staler than a restart allows for.
+        # A power cut can take the notes of later wakes, so it must not get staler than a restart allows for.
         wait_s = min(self._lease_s, logbook.unseen_s(entry, stored_s, self._lease_s))
+        self._entry_s = self.now_s
         self._save_s = self.now_s + wait_s * (1 - self._own % 64 / 128)  # stakes that boot together write apart

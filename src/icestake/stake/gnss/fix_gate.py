@@ -46,7 +46,7 @@ class FixGate:
     def frozen_at(self) -> complex | None:
         """The place that a frozen receiver repeats, or would repeat if it froze in the gap before its newest fix."""
         is_suspect = self._repeats >= self._frozen_repeats or self.stale_m > 0
-        return complex(*self._last[1:]) if self._last and is_suspect else None
+        return complex(self._last.x, self._last.y) if self._last and is_suspect else None
 
     @property
     def stale_m(self) -> float:
@@ -71,7 +71,7 @@ class FixGate:
         t_s = min(max(fix.t_s, since_s), now_s)
         misdated_s = abs(fix.t_s - t_s)
         gap_s, self._last_s = now_s - self._last_s - model.sheet.gps.interval_s - model.round_s, now_s
-        if last is not None and fix[1:] == last[1:] and model.sheet.gps.sigma_m > 0:
+        if last is not None and (fix.x, fix.y) == (last.x, last.y) and model.sheet.gps.sigma_m > 0:
             self._take_repeat()
             return
         self._repeats, self._exposed = 0, None
@@ -159,7 +159,7 @@ class Scatter:
         """Takes the next fix. Returns the variance to add to the data sheet's, which is 0 unless that is disproved."""
         last, self._last = self._last, fix
         if last is not None:
-            step_m = math.dist(fix[1:], last[1:]) - self._bound_m_per_s * abs(fix.t_s - last.t_s)
+            step_m = math.dist((fix.x, fix.y), (last.x, last.y)) - self._bound_m_per_s * abs(fix.t_s - last.t_s)
             if (step := max(step_m, 0.0) ** 2 / (4.0 * self._variance)) < JUMP * NOISIEST:
                 self._steps.append(step)
         if len(self._steps) < LEAST_STEPS:

@@ -1,4 +1,4 @@
-"""What a stake needs from its disk. `commit` is the only write, so whatever a crash loses never left the stake.
+"""What a stake needs from its disk. `commit` is the only synced write: what a crash loses never left the stake.
 
 A disk has one *log* for each peer, of all that the two keep for each other: the readings of their link, and second
 copies of readings whose own other end is out of reach. The log under the stake's own address holds its spares.
@@ -107,6 +107,12 @@ class Disk(Protocol):
 
     def slot(self, name: str) -> bytes:
         """The newest of `Changes.slots` committed under this name; empty if there is none."""
+
+    def jot(self, note: bytes) -> None:
+        """Replaces a few bytes that cost no sync, and that a power cut may take. It never raises."""
+
+    def jotted(self) -> bytes:
+        """The last of those, or an earlier one; empty if there is none."""
 
     def is_synced(self) -> bool:
         """False if what it shows may have been written without a sync. The next commit that works mends that."""

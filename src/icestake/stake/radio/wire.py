@@ -14,7 +14,10 @@ _FRAGMENT = _WHOLE | 1
 _VERSION_BITS, _SPACING_AT, _HAS_GPS = 0x1E, 5, 0x80  # in the format byte
 SERIALS = _CALM = 0x80  # the serial byte counts up to this, and has it as a flag
 _HEADER = struct.Struct("<BIHBBHH")  # format, address (low, high), boot, serial, altitude, tick
-TICKS = 0x5555  # ticks go round from 1 to this, plus this times the sender's standing; 0 claims no time
+TICKS, TURNS = 0x5555, 1024  # the header's count of ticks goes round in so many, and the checksum counts its turns
+ALL_TICKS = TICKS * TURNS  # a tick runs from 1 to this, plus this times the sender's standing; 0 claims no time
+_TURN_CODE, _WORD = 0x9E3779B1, 0xFFFFFFFF  # multiples of the first differ in many bits, so damage is no other turn
+_TURN_DECODE = pow(_TURN_CODE, -1, _WORD + 1)
 _CHECKSUM_BYTES = 4
 RESIDUE = 0x2144DF1C  # the CRC-32 of any data followed by its own CRC-32
 BODY_AT, _SERIAL_AT = _HEADER.size, 8
@@ -127,6 +130,17 @@ def survey_seed(model: Model, survey: str = "") -> int:
     return zlib.crc32(units + survey.encode())
 
 
+def _turn_of(payload: bytes, seed: int) -> int:
+    """`TURNS` or more if it is damaged or foreign."""
+    code = zlib.crc32(payload[:-_CHECKSUM_BYTES], seed) ^ int.from_bytes(payload[-_CHECKSUM_BYTES:], "little")
+    return code * _TURN_DECODE & _WORD
+
+
+def is_sound(payload: bytes, seed: int) -> bool:
+    """Whether a frame has the checksum of the survey with this seed, at any time."""
+    return len(payload) > _CHECKSUM_BYTES and _turn_of(payload, seed) < TURNS
+
+
 class Framer:
     """Turns one stake's message bodies into frames."""
 
@@ -162,8 +176,11 @@ class Framer:
     def _seal(self, form: int, body: bytes) -> bytes:
         low, high = self._sender & 0xFFFFFFFF, self._sender >> 32
         form |= _HAS_GPS * self.has_gps | self.spacing << _SPACING_AT
-        data = _HEADER.pack(form, low, high, self._boot, self._serial, self.altitude, self.tick) + body
-        return data + zlib.crc32(data, self._seed).to_bytes(_CHECKSUM_BYTES, "little")
+        standing, count = divmod(max(self.tick - 1, 0), ALL_TICKS)
+        tick = self.tick and 1 + count % TICKS + TICKS * standing
+        data = _HEADER.pack(form, low, high, self._boot, self._serial, self.altitude, tick) + body
+        checksum = zlib.crc32(data, self._seed) ^ (count // TICKS * _TURN_CODE & _WORD)
+        return data + checksum.to_bytes(_CHECKSUM_BYTES, "little")
 
 
 class Deframer:
@@ -181,12 +198,14 @@ class Deframer:
         out: list[Message] = []
         for t_s, payload in frames:
             is_ours = len(payload) >= FRAMING_BYTES and payload[0] & _VERSION_BITS == _WHOLE
-            if not is_ours or zlib.crc32(payload, seed) != RESIDUE:
+            if not is_ours or (turn := _turn_of(payload, seed)) >= TURNS:
                 self.dropped += 1
                 continue
             form, low, high, boot, serial, altitude, tick = _HEADER.unpack_from(payload)
             if (sender := high << 32 | low) == self._own:
                 continue
+            if tick:
+                tick += turn * TICKS + (tick - 1) // TICKS * (ALL_TICKS - TICKS)
             body: bytes | None = payload[_BODY]
             if form & 1:
                 body = self._join((sender, boot, serial), t_s, payload[_BODY])

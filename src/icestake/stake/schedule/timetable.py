@@ -11,7 +11,7 @@ from typing import Protocol
 
 from icestake.stake.core.dice import Dice
 from icestake.stake.model import Model
-from icestake.stake.ports import NOTICE_ROUNDS, Sleep
+from icestake.stake.ports import LONGEST_SLEEP_S, NOTICE_ROUNDS, Sleep
 from icestake.stake.radio import wire
 from icestake.stake.radio.budget import RUSH_S
 from icestake.stake.radio.neighbours import Neighbours, tag_of
@@ -74,6 +74,8 @@ class Timetable:
         self._turns = [max(turns_in_part(model, self._guard_s, is_rush), 1) for is_rush in (False, True)]
         self._rivals: dict[int, int] = {}  # by tag: the round in which each was heard
         self._windows = Windows(model, power, own_address, self._guard_s) if power and has_windows(model) else None
+        self._longest_s = max(LONGEST_SLEEP_S, model.round_s)
+        self.most_rounds = int(self._longest_s / model.round_s)  # for `sleep`
         self._search = Search(model.round_s)
         self._timer_s, self._round = 0.0, 0
         self._began_s, self._survey_s = 0.0, survey_s  # of the last wake that was no appointment
@@ -198,7 +200,8 @@ class Timetable:
         self._planned_s = wake_s
         rouse_s = wake_s - (rounds - 1) * round_s
         if not (windows := self._windows):
-            return Sleep(wake_s, rouse_s=rouse_s)
+            self._appointment_s = math.inf
+            return Sleep(self._first_wake_s(wake_s), rouse_s=rouse_s)
         if around.neighbours.crowded and not self._is_listener and timer_s < self._answers_until_s:
             longer_s = min(timer_s + (PROMISED_ROUNDS + 2) * round_s, BACKBONE_ROUNDS * round_s)
             self._answers_until_s = max(self._answers_until_s, longer_s)
@@ -209,7 +212,13 @@ class Timetable:
         wanted = [each for each in around.to_range() if not (self._is_pressed and self.is_ready(each[1]))]
         dawdling = CROWD_DAWDLING if around.neighbours.crowded else 0.0 if self._is_pressed else DAWDLING
         self._appoint(windows, wake_s, wanted, dawdling)
-        return Sleep(min(wake_s, self._appointment_s), listen, answer, (), rouse_s)
+        return Sleep(self._first_wake_s(wake_s), listen, answer, (), rouse_s)
+
+    def _first_wake_s(self, wake_s: float) -> float:
+        """A sleep that is too long would end in the last round's turn, so an appointment with nobody breaks it."""
+        if min(wake_s, self._appointment_s) > self._timer_s + self._longest_s:
+            self._appointment_s, self.appointed = self._timer_s + self._round_s / 2, -1
+        return min(wake_s, self._appointment_s)
 
     @property
     def _phase_s(self) -> float:

@@ -243,7 +243,7 @@ def unpack_audit(parcel: bytes) -> Audit:
 
 def pack_fix(origin: int, fix: Fix) -> bytes:
     """For a stake's own history. Fixes do not go by radio."""
-    return bytes((FIX,)) + _on_air(origin) + _FIX.pack(*fix)
+    return bytes((FIX,)) + _on_air(origin) + _FIX.pack(fix.t_s, fix.x, fix.y)
 
 
 def unpack_fix(parcel: bytes) -> Fix:

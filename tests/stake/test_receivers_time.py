@@ -1,0 +1,71 @@
+"""Receivers overrule clocks that are wrong alike, and a receiver that is wrong by itself overrules nothing."""
+
+import pytest
+
+from icestake.stake.clock.timekeeper import Timekeeper
+from icestake.stake.model import model_of
+from icestake.stake.ports import DAY_S, DataSheet, Fix, RadioSheet
+from icestake.stake.radio import wire
+from icestake.storage.memory import MemoryDisk
+from tests.stake.net import BOX, ROUND_S
+from tests.stake.plots import Plot
+from tests.stake.surveys.test_stake_in_the_sim import judged
+
+ROLLOVER_S = 1024 * 7 * DAY_S
+BOOT_S, COUNT = 90 * DAY_S, 20
+
+
+def chain(clock_error_s, receivers, rounds=80, drift_ppm=0.0):
+    """Each stake hears one on either side. `receivers` has their errors by place. Returns each round's errors too."""
+    model = model_of(DataSheet(radio=RadioSheet(clock_drift_ppm=drift_ppm)), BOX, ROUND_S)
+    keepers = [Timekeeper(model, MemoryDisk("a"), n, BOOT_S + clock_error_s) for n in range(COUNT)]
+    said, errors_s = [], []
+    for number in range(1, rounds + 1):
+        true_s = BOOT_S + (timer_s := number * ROUND_S)
+        for own, keeper in enumerate(keepers):
+            fixes = [Fix(true_s + clock_error_s, 0.0, 0.0, true_s + receivers[own])] if own in receivers else []
+            keeper.wake(true_s + clock_error_s, timer_s, [], fixes * (number % 10 == 0))
+            heard_s, near = keeper.now_s - 59, [each for each in said if abs(each[0] - own) == 1]
+            keeper.agreeing([wire.Message(n, 0, heard_s, 0, body, False, tick) for n, tick, body in near])
+            keeper.settle()
+        said = [(n, each.tick, wire.section(wire.TIME, each.call())) for n, each in enumerate(keepers)]
+        errors_s.append([each.now_s - true_s for each in keepers])
+    return keepers, errors_s
+
+
+@pytest.mark.parametrize("error_s", [400, -3600, 365 * DAY_S])
+def test_two_receivers_at_the_ends_set_the_time_of_all(error_s):
+    keepers, errors_s = chain(error_s, {0: 0.0, 7: 5 * DAY_S, COUNT - 1: 0.0})
+    assert errors_s[-1] == pytest.approx([0] * COUNT, abs=10)
+    assert all(each.may_date and each.is_clock_wrong for each in keepers)
+
+
+@pytest.mark.parametrize(
+    "receivers", [{3: DAY_S}, {3: DAY_S, 9: -3600}, {3: -ROLLOVER_S, 9: -ROLLOVER_S}, {3: ROLLOVER_S, 9: ROLLOVER_S}]
+)
+def test_a_lone_or_impossible_date_moves_no_time(receivers):
+    keepers, errors_s = chain(0.0, receivers)
+    assert not any(map(any, errors_s)) and all(each.may_date for each in keepers)
+
+
+def test_a_lone_receiver_that_objects_raises_the_alarm():
+    keepers, _ = chain(3600.0, {3: 0.0})
+    assert [n for n, each in enumerate(keepers) if each.is_clock_wrong] == [3]
+
+
+def test_a_receiver_that_agrees_with_the_clocks_wins_against_two_that_do_not():
+    _, errors_s = chain(0.0, {0: DAY_S, 2: DAY_S, COUNT - 1: 0.0}, 160)
+    assert errors_s[-1] == pytest.approx([0] * COUNT, abs=10)
+
+
+def test_a_seasons_drift_restarts_nobody():
+    assert chain(400.0, {0: 0.0, 5: 0.0}, drift_ppm=50)[1][-1] == pytest.approx([400] * COUNT)
+
+
+@pytest.mark.parametrize("step_s", [86400, 3600])
+def test_no_reading_is_misdated_after_all_stakes_restart_with_one_wrong_clock(tmp_path, step_s):
+    plot = Plot(4, 3, lambda z: 0.5 + 0 * z)
+    faults = [plot.fault("crash", 30, 3, {"all": True}), plot.fault("clock", 31, None, {"all": True}, step_s=step_s)]
+    acks = judged(plot.scenario(tmp_path, 70, fault=faults), tmp_path / "run").run.record.table("acks")
+    assert len(acks)
+    assert max(acks["last_s"].to_pylist()) < 80 * ROUND_S
