@@ -1,10 +1,14 @@
 """A record that is old or has lost rows gives no answer as if it were whole and new."""
 
+import base64
 import json
+import os
 import re
 import shutil
 import sqlite3
+import sys
 import time
+import zlib
 from contextlib import closing
 
 import pytest
@@ -19,6 +23,7 @@ from icestake.stake.ports import DAY_S, Ellipse, Estimate
 from icestake.world.run_lock import sole_use
 from icestake.world.scenario import load_scenario
 from tests.field.test_commands import icestake
+from tests.field.test_map import OLD_MAP
 from tests.stake.plots import Plot
 
 WAY = "--from", "-50,-40", "--to", "50,40"
@@ -168,3 +173,19 @@ def test_a_slow_copy_of_a_host_whose_readings_have_their_own_writer_is_refused(t
     for listed in torn_lists(copy):
         listed.mark_redone()
     refuse_torn([copy], ["acks"])
+
+
+def test_the_watched_page_of_hosts_that_have_stopped_keeps_the_date_of_their_last_news(run, tmp_path, monkeypatch):
+    cut_short(run, start_at=(then_s := int(time.time() - 3600)) - 1800, speedup=1.0)
+    os.utime(run / "estimates", (then_s, then_s))
+    monkeypatch.setattr(time, "sleep", lambda _: sys.exit(0))
+    icestake("map", run, "--watch", "--out", tmp_path / "map.html")
+    data = max(re.findall(r"[\w+/=]+", (tmp_path / "map.html").read_text()), key=len)
+    assert f'"written":{then_s}.0,'.encode() in zlib.decompress(base64.b64decode(data))
+
+
+@pytest.mark.parametrize(("slow_s", "status"), [(60, 0), (DAY_S, 2)])
+def test_a_clock_that_was_set_back_does_not_make_a_handhelds_map_new(tmp_path, slow_s, status):
+    stamp = {"unix_s": time.time() + slow_s}
+    (path := tmp_path / "map.json").write_text(json.dumps(json.loads(OLD_MAP.read_text()) | {"stamp": stamp}))
+    assert ("age is unknown" in icestake("map", path, "--out", tmp_path / "map.html", status=status)) == bool(status)

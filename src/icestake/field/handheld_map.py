@@ -17,6 +17,7 @@ from icestake.stake.hazard_map.grid import Chart
 from icestake.world.document import read_bytes
 
 CAUTION = "A handheld shows only crevasses that open fast. The central map finds slower ones."
+_CLOCKS_DIFFER_S = 120.0  # of a handheld and a laptop that are both set by hand
 
 
 def _parsed(value: object) -> shapely.Geometry:
@@ -82,7 +83,13 @@ class HandheldMap(_Part):
     @property
     def present_s(self) -> float:
         """A real handheld's map grows old by the wall clock. That of a simulated run stays at its own time."""
-        return self.t_s + (max(time.time() - self.stamp.unix_s, 0.0) * self.stamp.speedup if self.stamp else 0.0)
+        if not self.stamp:
+            return self.t_s
+        if (age_s := time.time() - self.stamp.unix_s) < -_CLOCKS_DIFFER_S:
+            raise UserError(
+                f"this computer's clock is {time_text(-age_s)} before the map was saved, so its age is unknown; set it"
+            )
+        return self.t_s + max(age_s, 0.0) * self.stamp.speedup
 
     def ground(self, t_s: float | None = None) -> Ground:
         """By default, at the time when it was saved."""

@@ -18,10 +18,14 @@ class SavedBars:
             self._bars += [(each, Sighting(t_s=seen.t_s, area=piece)) for piece in polygons_of(seen.area)]
 
     def give_way(self, live: HandheldMap) -> None:
-        """Drops each bar whose own ground the stakes have drawn again, as clear or as barred."""
+        """Drops the parts of the bars whose ground the stakes have drawn again, as clear or as barred."""
         if self._bars:
             drawn = shapely.union_all([each.area for each in live.clear] + [each.area for each in live.heard])
-            self._bars = [(each, seen) for each, seen in self._bars if drawn.disjoint(self._widened(seen, live.t_s))]
+            self._bars = [
+                (each, Sighting(t_s=seen.t_s, area=piece))
+                for each, seen in self._bars
+                for piece in polygons_of(seen.area - self._widened(Sighting(t_s=live.t_s, area=drawn), seen.t_s))
+            ]
 
     def added_to(self, live: HandheldMap) -> HandheldMap:
         bars = [

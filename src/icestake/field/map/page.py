@@ -40,12 +40,12 @@ def write_page(
 ) -> None:
     """With `every_s` the file is to be written again so often, and the page reloads itself."""
     survey = frames[0].moment.survey
-    origin = np.array(survey.box[:2])
+    origin, has_no_news = np.array(survey.box[:2]), survey.has_stopped or survey.behind_s
     about = {
         "ids": survey.record.names,
         "gps": np.flatnonzero(survey.gps).tolist(),
         "showTruth": show_truth,
-        "watch": _watch(every_s, (survey.runs[0] / "estimates").stat().st_mtime if survey.has_stopped else None),
+        "watch": _watch(every_s, (survey.runs[0] / "estimates").stat().st_mtime if has_no_news else None),
         "caution": frames[-1].moment.caution(frames[-1].crevasses),
         "silentWithin": survey.range_m / 2,
         "linksWithin": NEAR * survey.range_m,
