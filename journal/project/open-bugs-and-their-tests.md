@@ -35,6 +35,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K19 | a wrong receiver among few | `only_two_receivers_misleads_nobody` | three or four |
 | K20 | few links, all wrong | `regions_hold_in_a_district_whose_few_links` | a receiver's own links |
 | K21 | a traverse bends | none | |
+| A4 | receivers that are far poorer than the default | `all_receivers_scatter_by_4_m` | |
 | K22's rest | a group that is carried off in an outage | `in_an_outage_with_most_of_its_receivers` | |
 | K23 | late `moved` | `on_few_links_is_named` | |
 | K25, K118 | misdated readings | `misdated_far_from_receivers` | under two receivers that give the date |
