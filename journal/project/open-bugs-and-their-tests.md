@@ -17,18 +17,13 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K102's rest | cut-off hosts acknowledge | `nothing_that_they_alone_hold` | a backup that hides the loss |
 | new | backups of a host and its keepers | `lost_with_both_its_keepers` | |
 | K4 | slow crevasses | `a_short_slow_crevasse_is_found` | |
-| K5 | a gap during an outage | `during_a_months_outage` | |
 | K6 | a late `cut` | `cannot_be_ranged_is_cut_within` | |
 | K8, K111 | the office's lease | `though_its_news_is_held_up` | |
 | K112 | the office's readings lag | `would_show_a_steady_crevasse` | a late listing; links left open |
-| K9 | a bar follows short moves | `set_back_by_2_m` | |
-| K10 | a bar is left behind | `where_the_old_speed_would_have_had_them` | |
-| K126's rest | a backup revives an inspection of 0.9.0 | `older_than_the_register` | |
 | K11 | a handheld and a slow crevasse | `30_cm_wide` | |
 | K12 | a slipping crack | none | |
 | K13 | restarts behind an outage | none | |
 | ice-6 | a new stake on clear ground | `as_soon_as_check_asks` | |
-| K15 | a stake that was never heard | `in_an_uneven_layout` | |
 | K16 | a shared offset on thin ground | `mislead_nobody_on_thin_ground` | |
 | K17 | a small shared offset | `an_offset_of_a_few_metres` | |
 | K18 | a district of wrong receivers | `before_the_sound_ones_are_switched_on` | |
@@ -46,7 +41,6 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K27 | false crevasses | `1_m_from_the_old` | |
 | the rest of page-4, page-5, K123, calls-2 and K135 | rates, false lines, exit codes, a recorded claim | none | |
 | K24 | no `lost` | `vanishes_from_a_crowd` | five together |
-| K28 | the past changes | `readings_that_arrive_late` | |
 | K124 | a host without its folder | `lost_its_folder_leaves_a_flat_stake`, `a_replacement_repeats_no_row` | |
 | K128 | a log's row under two ids | none | |
 | K122 | `plan` is too hopeful | `foresees_its_stakes_own_share` | |
@@ -73,7 +67,6 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K30 | fixed altitudes | `an_even_slope_of_3_degrees` | |
 | K42 | a block that slipped | `widens_too_and_reopens` | |
 | desk-1 | a restored office misses a clear | `that_an_alarm_was_cleared` | `lost`; it shows `cut` |
-| K31 | dead stakes' bars | `a_tenth_of_the_stakes_dead` | |
 | K48 | a moving handheld | `on_a_snowmobile` | |
 | K49, K50 | a handheld shows little | `from_sleeping_stakes_within_ten`, `a_hectare_is_clear_beside` | |
 | K51, K151 | handhelds and inspections; stored outlines | none | |

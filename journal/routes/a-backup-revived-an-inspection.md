@@ -9,8 +9,11 @@ Entry: K126
 **Fix.** `inspect --withdraw ID` writes an empty file in `RUN/register/`, and one such in any folder wins. Removing the file still works: the register also says which were entered in its folder, so the next reader sees the removal and registers it.
 A folder that never had the file withdraws nothing. The same facts can be entered again, under a new id.
 
-**What it cannot do.** A restore that also deletes newer files deletes the withdrawal. The removal of a file from 0.9.0, which has no entry, is not seen; `--withdraw` works for those.
+**What it cannot do.** A restore that also deletes newer files deletes the withdrawal.
+
+**Files from 0.9.0** have no entry, so an independent tester (a model) revived one. Entering each as it is read would miss one that was removed before the first command.
+So the first reader of a folder that has `inspections/` and no register writes a census of the names there. A file that turns up later with no entry lifts nothing, and is named. A backup's own census does not outvote it.
 
 **Cost.** A copy that has the register and lacks an inspection's file withdraws it, which closes ground.
 
-**Test.** `test_no_backup_or_other_folder_revives_one_that_was_withdrawn`.
+**Tests.** `test_no_backup_or_other_folder_revives_one_that_was_withdrawn` and `older_than_the_register`.

@@ -2,11 +2,8 @@
 
 import numpy as np
 
-from benchmarks import staged
-from icestake.field.survey import Survey
 from icestake.stake.hazard_map.grid import Grid
 from icestake.stake.hazard_map.horizon import Horizon
-from tests.field.support import write
 from tests.open_bugs.marks import expect_failure
 from tests.stake.net import MODEL, ROUND_S
 from tests.stake.plots import Plot
@@ -34,17 +31,6 @@ def test_two_receivers_of_eight_on_a_wrong_datum_leave_half_the_survey_open(tmp_
     assert not scores.misleading.any()
     expect_failure(request, "any two that agree may be the sound ones")
     assert scores.usable[-1].mean() > 0.5
-
-
-def test_a_tenth_of_the_stakes_dead_leave_two_thirds_of_the_ground_clear_at_the_seasons_end(tmp_path, request):
-    rng = np.random.default_rng(1)
-    xy = staged.grid(14, 14, rng)
-    lives = rng.permutation(len(xy)) >= len(xy) // 10
-    run = write(tmp_path, lambda hour: xy + np.array([hour / 60, 0]), 120 * 24, 12, lambda hour: lives | (hour < 240))
-    before, after = (moment.ground().clear.area for moment in Survey([run]).moments([9 * 86400, 119.8 * 86400]))
-    assert before > 100_000
-    expect_failure(request, "each dead stake bars a hectare, and more every day")
-    assert after > before * 2 / 3
 
 
 def test_a_handheld_keeps_a_horizon_on_a_snowmobile_at_25_km_an_hour(request):

@@ -12,12 +12,10 @@ import shapely
 from benchmarks import staged
 from icestake.engines.device.config import load_config
 from icestake.errors import UserError
-from icestake.field.survey import Survey
 from icestake.stake.ports import DAY_S
 from tests.cli.test_plan import plan
 from tests.engines.device.conftest import CONFIG
 from tests.field.support import write
-from tests.field.zones.test_vouched import LOST_M, zones_of
 from tests.office.surveys import icestake
 from tests.open_bugs.marks import expect_failure
 from tests.open_bugs.test_cuts import ON_BATTERIES
@@ -40,33 +38,6 @@ def test_plans_days_of_battery_depend_on_the_layout(tmp_path, request):
     assert sparse and crowd
     expect_failure(request, "they are those of one measured survey")
     assert sparse != crowd
-
-
-def test_no_stake_that_was_never_heard_stands_on_clear_ground_in_an_uneven_layout(request):
-    rng = np.random.default_rng(2)
-    xy = rng.uniform(0, 900, (600, 2))
-    unheard = rng.random(len(xy)) < 0.08
-    zones = zones_of(xy, rng, np.where(unheard, LOST_M, 2), mute=unheard)
-    outside, unusable, _ = staged.zone_scores(zones.clear, xy, ~unheard)
-    assert zones.unplaced == unusable > 0
-    expect_failure(request, "without its waypoint, only a hole in an even layout shows where it stands")
-    assert outside == unusable
-
-
-def test_readings_that_arrive_late_do_not_change_the_inventory_of_an_earlier_time(tmp_path, request):
-    """A gap opens on day 3. That day's readings are acknowledged on day 6, or never."""
-    xy, widths_m = staged.grid(8, 6, np.random.default_rng(8)), []
-    for arrive in (True, False):
-        run = write(tmp_path / str(arrive), lambda hour: xy + np.outer(xy[:, 0] > 157, (2 * (hour > 72), 0)), 168, 6)
-        (part,) = (run / "acks").glob("*.parquet")
-        acks = pq.read_table(part)
-        is_late = acks["last_s"].to_numpy() // DAY_S == 3
-        acks = acks.set_column(0, acks.field("t_s"), [np.where(is_late, 6.0 * DAY_S, acks["t_s"])])
-        pq.write_table(acks.filter(~is_late | arrive), part)
-        widths_m.append([each.opening_m for each in Survey([run]).at(4.8 * DAY_S).crevasses])
-    assert all(widths_m)
-    expect_failure(request, "a reading counts as known from when a later one of its link was acknowledged")
-    assert widths_m[0] == widths_m[1]
 
 
 def test_batteries_beside_a_handheld_would_last_a_season(tmp_path, request):

@@ -85,16 +85,24 @@ def describe(moment: "Moment", ground: "Ground | None" = None) -> None:
     if moment.t_s > survey.latest_s:
         click.echo(f"The record ends at {time_text(survey.latest_s)}; every stake is carried forward and widened.")
     if gone := moment.stakes.take(moment.vanished).ids:
-        names = ", ".join(map(printable, gone[:_NAMES_SHOWN])) + ", ..." * (len(gone) > _NAMES_SHOWN)
-        click.echo(f"Vanished while others carried on, and a hazard until heard again: {len(gone):,} ({names}).")
+        click.echo(f"Vanished while others carried on, and a hazard until heard again: {_some(gone)}.")
     if len(moment.unpublished):
         click.echo(f"{len(moment.unpublished):,} planted stakes have no estimate in these folders.")
     if ground and ground.inspected:
         click.echo(f"Inspections in force, which lift older bars: {len(ground.inspected):,}.")
+    if ground and moment.anywhere:
+        click.echo(
+            f"Never heard, and without x and y: {_some(moment.anywhere)}. They may stand anywhere, so only inspected "
+            "ground is clear. Add their x and y to the table of stakes in the run's scenario folder."
+        )
     if ground and ground.unplaced:
         click.echo(
             f"{ground.unplaced:,} stakes could be anywhere, so the widest gaps between stakes are uncertain too."
         )
+
+
+def _some(ids: list[str]) -> str:
+    return f"{len(ids):,} ({', '.join(map(printable, ids[:_NAMES_SHOWN]))}{', ...' * (len(ids) > _NAMES_SHOWN)})"
 
 
 def saved_map(runs: tuple[Path, ...], is_live: bool = False) -> "HandheldMap | None":

@@ -24,7 +24,8 @@ from icestake.field.links.held_back import held_readings
 from icestake.field.links.histories import Histories
 from icestake.field.links.rates import SUDDEN_DAYS, Ranging, Rates, link_rates
 from icestake.field.links.reading_age import readings_age_s
-from icestake.field.links.stepped import stepped_links
+from icestake.field.links.seams import Seams, SeamSearch, still_open
+from icestake.field.links.stepped import Suspects, stepped_links
 from icestake.field.past import Past
 from icestake.field.places import TIGHT_M, longest_axis_m
 from icestake.field.plan.terrain import Terrain, read_terrain
@@ -32,6 +33,7 @@ from icestake.field.present import behind_s, is_abandoned, present_s
 from icestake.field.zones.bars import Bar, Lifts, bars_over, link_bars
 from icestake.field.zones.broken_links import (
     cut_since_s,
+    dated_by_their_ends,
     deserted_links,
     leapt_since_s,
     less_carried_off,
@@ -44,9 +46,16 @@ from icestake.field.zones.silenced import silenced_bars
 from icestake.field.zones.stretched import around, still_stretched, stretched_ground, stretched_stakes
 from icestake.field.zones.trail import Stops, Trail
 from icestake.field.zones.unanswered import LinkAlarms, opened_links, unread_links
-from icestake.field.zones.vanished import GRACE_ROUNDS, find_vanished, reported_lost, vanished_hazards, vanished_since_s
+from icestake.field.zones.vanished import (
+    GRACE_ROUNDS,
+    find_vanished,
+    held_places,
+    reported_lost,
+    vanished_hazards,
+    vanished_since_s,
+)
 from icestake.field.zones.vouched import SILENT_ROUNDS, find_zones, is_silent
-from icestake.field.zones.waypoints import unheard_places
+from icestake.field.zones.waypoints import logged_places, unheard_places
 from icestake.office.news import News, unread_s
 from icestake.record.alarms import Standing, standing_alarms
 from icestake.record.estimates import Estimates
@@ -62,6 +71,7 @@ STATES = ("usable", "silent", "ambiguous", "wide", "lost", "vanished")
 _SAMPLE_LINKS = 1000
 _MOST_DAYS_ON = 3650  # regions then grow too large to draw
 _FEWEST_KEPT = 20_000  # readings: a smaller record is worked through in a second or two
+_SEAM_SHARE = 0.1  # a seam is fitted to the same growth as a crevasse, so a link is left to one that holds its middle
 _STEP_M, _LEAST_TIMES = 500.0, 12
 
 
@@ -94,6 +104,7 @@ class Survey:
         self._published: dict[float, Published] = {}
         self._gone: dict[float, set[str]] = {}
         self._stretched: dict[float, np.ndarray] = {}
+        self._seams: dict[float, Seams] = {}
         setting = hashlib.sha256(repr(run.ids).encode()).digest(), self.sheet, self.round_s, self.range_m
         is_large, names = self.record.count("acks") >= _FEWEST_KEPT, self.record.names
         # Stakes that the scenario does not name are numbered as they are met, so no number of theirs can be kept.
@@ -206,9 +217,16 @@ class Survey:
             return stretched_stakes((then := self.at(t_s)).rates, then.places, then.m_per_day)
 
         if t_s not in self._stretched:
-            sources = self.past.mark(t_s), self.ranging.links.digest(t_s), self.ranging.sigma_m
-            self._stretched[t_s] = self.kept.value("stretched", t_s, sources, find)
+            self._stretched[t_s] = self.kept.value("stretched", t_s, self._sources(t_s), find)
         return self._stretched[t_s]
+
+    def seams_at(self, t_s: float) -> Seams:
+        if t_s not in self._seams:
+            self._seams[t_s] = self.kept.value("seams", t_s, self._sources(t_s), lambda: self.at(t_s).seams.ever())
+        return self._seams[t_s]
+
+    def _sources(self, t_s: float) -> object:
+        return self.past.mark(t_s), self.ranging.links.digest(t_s), self.ranging.sigma_m
 
     def unread(self, t_s: float) -> np.ndarray:
         """For each stake, whether its readings have stopped reaching the office. Some gaps show only in those."""
@@ -387,6 +405,7 @@ class Moment:
 
         visited = {name for name, bar in self._vanished_bars.items() if lifts.of(bar)}
         barred = np.isin(stakes.stake, self._unheard) | np.array([name in visited for name in stakes.ids], bool)
+        barred[[*self._held]] = True
         unpublished = len(np.setdiff1d(self.unpublished, self._unheard))
         zones = find_zones(stakes, survey.links, t_s, survey.beat_s, survey.sheet, unpublished, self.vanished, barred)
         listed = shapely.union_all([each.hazard for each in crevasses])
@@ -424,22 +443,37 @@ class Moment:
         return self._trail.starting(t_s, *self.survey.stops.at([t_s]))
 
     @cached_property
+    def _held(self) -> dict[int, shapely.Geometry]:
+        return held_places(self.stakes, self.vanished, self._trail)
+
+    @cached_property
     def _vanished_bars(self) -> dict[str, Bar]:
         survey, t_s = self.survey, self.t_s
         past = {then_s: survey.places_at(then_s) for then_s in search_times(min(t_s, survey.latest_s))}
         past[t_s] = self.places
         visits = [each.t_s for each in in_force(survey.inspections, t_s)], survey.gone_at
         since_s = vanished_since_s(self.stakes, self.vanished, survey.links, self._alarms, t_s, survey.round_s, *visits)
-        hazards = vanished_hazards(self.stakes, self.vanished, survey.links, t_s, survey.sheet, past)
+        hazards = vanished_hazards(self.stakes, self.vanished, survey.links, t_s, survey.sheet, past, self._held)
         return {each.name: Bar(each.area, since_s[each.name]) for each in hazards}
 
     @cached_property
     def _unheard(self) -> np.ndarray:
-        """The stakes of which nothing but a waypoint says where they are."""
+        """The stakes of which the record does not say where they are."""
         links, wide = self.survey.links, self.stakes.stake[longest_axis_m(self.stakes) > TIGHT_M]
         known = links.counts_until(self.t_s) > 0
         unheard = np.union1d(self.unpublished, np.setdiff1d(wide, np.append(links.a[known], links.b[known])))
-        return np.intersect1d(unheard, np.flatnonzero(np.isfinite(self.survey.waypoints[:, 0])))
+        return unheard[unheard < len(self.survey.waypoints)]
+
+    @cached_property
+    def _unplanned(self) -> dict[int, shapely.Geometry | None]:
+        """Where each of those that has no waypoint may be."""
+        survey, stakes = self.survey, self._unheard[np.isnan(self.survey.waypoints[self._unheard, 0])]
+        return logged_places(stakes, survey.log, self.last_places, survey.map_scale) if len(stakes) else {}
+
+    @property
+    def anywhere(self) -> list[str]:
+        """The ids of the stakes that may stand on any ground, so that none is clear."""
+        return [self.stakes.names[stake] for stake, area in self._unplanned.items() if area is None]
 
     @cached_property
     def _unanswered(self) -> list[Standing]:
@@ -462,8 +496,9 @@ class Moment:
         parted = parted_links(links, self.t_s, self._trail, cut_s, survey.map_scale)
         is_adrift = np.isnan(self.places[:, 0])
         is_adrift[self.stakes.stake[self.vanished]] = False
-        found = torn, parted.take(~np.isin(parted.link, torn.link)), deserted_links(links, self.t_s, is_adrift)
+        found = [torn, parted.take(~np.isin(parted.link, torn.link)), deserted_links(links, self.t_s, is_adrift)]
         visits = [self._trail_from(each.t_s) for each in in_force(survey.inspections, self.t_s)]
+        found = [dated_by_their_ends(each, links, self.t_s) for each in found] if visits else found
         leapt_s = leapt_since_s(links, self.t_s, visits, cut_s, survey.map_scale)
         dated = [each._replace(since_s=np.maximum(each.since_s, leapt_s[each.link])) for each in found]
         bars = [
@@ -482,34 +517,69 @@ class Moment:
         heard_s[silent.stake] = self.t_s - silent.age_s
         return silenced_bars(heard_s, survey.ranging.links, cut_s, self.places, survey.range_m)
 
+    @cached_property
+    def _stepped(self) -> Suspects:
+        survey, sigma_m = self.survey, self.survey.ranging.sigma_m
+        return stepped_links(survey.links, self.t_s, sigma_m, survey.sheet, self._outran, self.places)
+
+    def _outran(self, stakes: np.ndarray, t_s: np.ndarray) -> np.ndarray:
+        return self._trail.outran(stakes, t_s)
+
+    @cached_property
+    def seams(self) -> SeamSearch:
+        xy = places_of(self.stakes, self.survey.range_m, SEARCH_EVERY_S)
+        return SeamSearch(self.survey.ranging, self.t_s, xy, self._stepped)
+
+    @cached_property
+    def _widened(self) -> Suspects:
+        """The links across seams that show now, or did at a fixed search and have not shut.
+
+        Each is drawn from when it was sound and from when it was found, as stakes may have been moved between.
+        """
+        survey, links = self.survey, self.survey.ranging.links
+        last = self if self.t_s <= survey.latest_s else survey.at(survey.latest_s)
+        found = {then_s: survey.seams_at(then_s) for then_s in search_times(last.t_s)}
+        if last.t_s not in found:
+            found[last.t_s] = self.seams.ever() if last is self else survey.seams_at(last.t_s)
+        (sound_s, found_s), stakes = np.full((2, len(links)), np.inf), np.empty(0, int)
+        for then_s, seams in found.items():
+            if len(seams.pair):
+                seams = still_open(seams, links, self.t_s, self._outran)
+                rows, stakes = links.pairs.searchsorted(seams.pair), np.union1d(stakes, seams.stake)
+                np.minimum.at(sound_s, rows, seams.sound_s)
+                np.minimum.at(found_s, rows, then_s)
+        rows, since_s = np.flatnonzero(np.isfinite(found_s)), np.full(len(links), -np.inf)
+        for visit_s in sorted({each.t_s for each in in_force(survey.inspections, self.t_s) if len(rows)}):
+            newer, _ = last.seams.since(visit_s, stakes)
+            since_s[links.pairs.searchsorted(newer.pair)] = np.nextafter(visit_s, np.inf)
+        return Suspects(np.tile(rows, 2), np.append(sound_s[rows], found_s[rows]), np.tile(since_s[rows], 2))
+
     def _doubts(self, listed: shapely.Geometry, inspected: Sequence[Inspection]) -> list[Bar]:
         """The bars of links that have grown. `listed` is the ground of the crevasses.
 
         An inspection may have lifted that, so evidence from after one is not left to a crevasse within its area.
         """
         survey, t_s, links = self.survey, self.t_s, self.survey.ranging.links
-        sigma_m = survey.ranging.sigma_m
-        stepped = stepped_links(
-            survey.links, t_s, sigma_m, survey.sheet, lambda *each: self._trail.outran(*each), self.places
-        )
+        opened = opened_links(self._unanswered, self._alarms, links, self.stakes.names, t_s)
         bars = bars_over(self._stretched, links, self.places)
-        for suspects in (stepped, opened_links(self._unanswered, self._alarms, links, self.stakes.names, t_s)):
+        for suspects, share in ((self._stepped, 1.0), (opened, 1.0), (self._widened, _SEAM_SHARE)):
             earlier = np.searchsorted([each.t_s for each in inspected], suspects.since_s)
             for count in np.unique(earlier):
                 held = reduce(shapely.difference, (each.area for each in inspected[:count]), listed)
-                bars += link_bars(suspects.take(earlier == count), links, self._trail, held)
+                bars += link_bars(suspects.take(earlier == count), links, self._trail, held, share)
         if survey.news:
-            bars += link_bars(
-                *unread_links(self._unanswered, links, self.stakes.names, t_s), self._trail, shapely.Polygon()
-            )
+            unread = unread_links(self._unanswered, links, self.stakes.names, t_s)
+            bars += [Bar(each.area, each.since_s) for each in link_bars(*unread, self._trail, shapely.Polygon())]
         return bars
 
     @property
     def _unheard_bars(self) -> list[Bar]:
         if not len(self._unheard):
             return []
-        places = unheard_places(self._unheard, self.survey.waypoints, self.survey.planted_s, self._trail)
-        return [Bar(area, self.survey.planted_s[stake]) for stake, area in places.items()]
+        survey, planned = self.survey, np.setdiff1d(self._unheard, [*self._unplanned])
+        places = unheard_places(planned, survey.waypoints, survey.planted_s, self._trail)
+        places |= {stake: area or shapely.box(*survey.box) for stake, area in self._unplanned.items()}
+        return [Bar(area, survey.planted_s[stake]) for stake, area in places.items()]
 
     def _places_of_banks(self, cut_s: np.ndarray) -> np.ndarray:
         """The end of a cut link may have given up its place since. It is then put where it last stood."""

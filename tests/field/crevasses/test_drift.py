@@ -112,7 +112,8 @@ def test_a_crevasse_stays_barred_when_the_stakes_are_replanted_after_a_winter(by
     reset_day = 100 if by_m else np.inf
     found = crevasses(184, lambda now: np.nan if 24 < now < 175 else by_m * (now > 24), reset_day=reset_day)
     assert is_barred(found, 184)
-    assert by_m or found[0].hazard.area < 1.2 * crevasses(24, lambda now: 0)[0].hazard.area
+    if not by_m:  # their return adds nothing to the doubt of the winter
+        assert found[0].hazard.area < 1.2 * crevasses(175, lambda now: np.nan if now > 24 else 0)[0].hazard.area
 
 
 def test_a_crevasse_stays_barred_if_the_ice_sped_up_and_its_stakes_were_set_back():
@@ -236,3 +237,15 @@ def test_equal_short_replantings_that_began_before_a_crevasse_opened_are_not_tak
 @pytest.mark.parametrize("by_m", [25, 150, 400])
 def test_a_crevasse_stays_barred_if_its_stakes_had_no_place_at_the_sighting_and_were_set_downstream(by_m):
     assert is_barred(crevasses(125, lambda now: np.nan if 17 < now < 117 else by_m * (now > 17), read_days=17), 125)
+
+
+@pytest.mark.parametrize(("by_m", "days"), [(-2, 5), (-1.3, 3), (2.2, 4)])
+def test_a_crevasse_stays_barred_if_all_stakes_are_often_moved_by_a_metre_or_two(by_m, days):
+    assert is_barred(crevasses(148, lambda now: by_m * np.searchsorted(range(23, 148, days), now), read_days=24), 148)
+
+
+@pytest.mark.parametrize("reset_day", [100, np.inf])
+def test_a_crevasse_stays_barred_if_its_stakes_are_reset_to_where_the_old_speed_would_have_had_them(reset_day):
+    """For 300 unseen days the ice goes 1.85 times as fast."""
+    found = crevasses(334, lambda now: np.nan if 24 < now < 325 else 0, reset_day=reset_day)
+    assert is_barred(found, 334 + 0.85 * 300)

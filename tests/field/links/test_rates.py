@@ -107,3 +107,20 @@ def test_a_link_that_was_taped_while_its_radio_ran_shows_a_gap_that_a_bias_could
     ranges_m = 50 + 3 * by_radio + 1.25 * (hours > 3)
     links = gather(np.zeros(7, int), np.ones(7, int), 3600 * hours, ranges_m, by_radio)
     assert links.range_m.tolist() == [53] * 4 + [54.25] * 2
+
+
+def test_a_gap_of_just_over_a_metre_shows_on_a_link_that_was_never_taped_before():
+    def grown_m(gap_m: float) -> float:
+        by_radio = np.arange(8) < 6
+        links = gather(np.zeros(8, int), np.ones(8, int), 3600.0 * np.arange(8), 50 + gap_m * ~by_radio, by_radio)
+        return np.ptp(links.range_m)
+
+    assert grown_m(2.0) == 2
+    assert grown_m(1.25) > 1
+
+
+@pytest.mark.parametrize("hour", [1.5, 4.5])
+def test_a_tape_that_was_mistyped_far_too_short_is_not_taken_for_the_links_bias(hour):
+    hours, ranges_m = np.array([0, 1, 2, 3, hour, 5, 6]), np.array([50, 50, 50, 50, 5, 52, 52.0])
+    links = gather(np.zeros(7, int), np.ones(7, int), 3600 * hours, ranges_m, np.arange(7) < 4)
+    assert links.range_m.tolist() == [50] * 4 + [52] * 2

@@ -10,12 +10,15 @@ import pytest
 import shapely
 
 from benchmarks import staged
+from icestake.engines.sim import run_sim
 from icestake.field.crevasses.inventory import Crevasse
 from icestake.field.survey import Survey
 from icestake.field.zones.inspections import record_inspection
 from icestake.record.writer import RecordWriter
+from icestake.world.scenario import load_scenario
 from tests.field.support import HOUR_S, clear_m, write
 from tests.field.test_commands import icestake, read
+from tests.office.surveys import gap, grid
 
 ORIGIN = np.array([425_000.0, 5_150_000.0])
 XY = staged.grid(12, 9, np.random.default_rng(1), 0.2)
@@ -204,3 +207,55 @@ def test_a_new_step_is_barred_within_the_lifted_bar_of_a_crevasse(tmp_path):
     before, after = (each.ground([old]).clear for each in Survey([run]).moments([10 * HOUR_S, 24 * HOUR_S]))
     behind = shapely.Point(ORIGIN + XY[49] - (10, 0))
     assert before.intersects(behind) and not after.intersects(behind)
+
+
+@pytest.mark.parametrize("read", ["run", "backup", None])
+def test_no_backup_revives_a_removed_inspection_that_is_older_than_the_register(tmp_path, read):
+    inspect(run := gap_run(tmp_path))
+    (path,) = (run / "inspections").iterdir()
+    inspect(run, shape=shapely.box(425_120, 5_150_050, 425_380, 5_150_070))
+    shutil.rmtree(run / "register")  # 0.9.0 wrote the same files, and no register
+    backup = shutil.copytree(run, tmp_path / "backup")
+    assert not read or open_m(tmp_path / read, 24) == [80]
+    path.unlink()
+    assert open_m(run, 24) == [20]
+    shutil.copytree(backup, run, dirs_exist_ok=True)
+    assert open_m(run, 24) == [20]
+    inspect(run)
+    assert open_m(run, 24) == [80]
+
+
+def test_one_from_before_the_first_readings_lifts_no_field_of_crevasses_that_opens_later(tmp_path):
+    run = write(tmp_path, lambda hour: XY + np.outer(hour / 240 * ((XY[:, 0] + 22) // 45), (1, 0)), 96)
+    record_inspection([run], 0.0, 999 * HOUR_S, NOTE, shapely.box(-99, -99, 600, 600))
+    assert not Survey([run]).at().ground([]).clear.intersects(shapely.box(50, 50, 450, 300))
+
+
+@pytest.mark.parametrize("width_m", [0, 90])
+def test_one_from_a_silence_gives_way_if_its_cut_links_stay_unread_once_both_ends_range_again(tmp_path, width_m):
+    """The east is silent from hour 6 to 12. A crew comes in hour 8, and the bank leaves in 9, keeping its old place."""
+    is_east = XY[:, 0] > 247
+    run = gap_run(tmp_path, lambda hour: width_m * (hour > 9), 18, runs=lambda hour: ~is_east | (not 6 < hour < 12))
+    for hour in range(1, 18, 2):
+        stakes = staged.estimates(ORIGIN + XY, np.random.default_rng(6), hour * HOUR_S)
+        staged.write_estimates(run, f"staged-{hour // 2}", stakes)
+    links = Survey([run]).links
+    with RecordWriter(run, "alarms") as writer:
+        for a, b in zip(links.a, links.b, strict=True):
+            if is_east[a] != is_east[b]:
+                writer.alarm(6.5 * HOUR_S, f"S{a}", f"S{b}", "cut", True)
+    inspect(run, at=["--at", "8h"])
+    assert [each > 0 for each in open_m(run, 8.5, 18)] == [True, not width_m]
+    inspect(run)
+    assert open_m(run, 18) != [0]
+
+
+def test_it_lifts_an_offices_alarms_whose_readings_have_not_come(tmp_path):
+    keys = {"duration_s": 3 * HOUR_S, "fault": [{"kind": "silence", "start_s": HOUR_S, "select": gap(0, 1)["select"]}]}
+    run_sim(load_scenario(grid(tmp_path, 4, 3, (0, 3, 5, 8, 11), [4], **keys)), tmp_path / "run", 1)
+    office = tmp_path / "run" / "office"
+    record_inspection([office], 2.5 * HOUR_S, 9 * HOUR_S, NOTE, shapely.box(*ORIGIN - 999, *ORIGIN + 999))
+    survey = Survey([office])
+    survey.links = survey.links.take(np.array([0]))
+    before, after = (each.ground().broken for each in survey.moments([2.4 * HOUR_S, 2.6 * HOUR_S]))
+    assert after.area < before.area / 2

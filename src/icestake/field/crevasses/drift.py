@@ -22,6 +22,8 @@ _FLOW_DAYS = 10.0  # the flow is the mean velocity of about this long
 _FLOW_SPANS = 3  # between searches, from which a new crevasse takes its flow
 _FLOW_ERROR_M_PER_DAY = 0.1  # a metre in those days
 _LEAST_TURN = np.radians(10)  # by which unseen ice may leave its course, however well that was measured
+_CREEP_STEPS, _CREEP_DAYS = 10, 0.4  # steps that are compared with each other, and the shortest that counts
+_USUAL_STEPS = 6  # of those, the nearest to their median give the flow
 _SHEAR = 0.1  # of the speed bound: how fast an unseen stake may part from the others
 _HALVINGS = 12
 _CARRIERS = 8
@@ -37,10 +39,11 @@ class Drift(NamedTuple):
     flow: np.ndarray  # of the ice, in metres a day, with no jump of the stakes in it
     timed_days: float = 0.0  # that the flow was measured over
     has_jumped: bool = False  # in the last step
-    was_watched: bool = False  # day by day, from one fixed search to the next
     m_per_day: float = 0.0  # the speed bound
-    doubts_m: tuple[np.ndarray, ...] = ()  # left by stakes that came back elsewhere: the corners of where it may be
+    doubts_m: tuple[np.ndarray, ...] = ()  # left by stakes that were long unseen: the corners of where it may be
     slips_m: tuple[np.ndarray, ...] = ()  # the same for short moves, after which the stakes still stand beside it
+    lately: tuple[tuple[float, float, float], ...] = ()  # the newest steps that were no jumps: days, x and y
+    crept_m: tuple[float, float] = (0.0, 0.0)  # the sum of what earlier ones had beyond the usual step of their time
 
     @classmethod
     def none(cls, xy: np.ndarray) -> "Drift":
@@ -66,7 +69,7 @@ class Drift(NamedTuple):
         """`shift_m` is how far each stake is now from its place at the sighting, or NaN. `flow` is the ice's before it.
 
         The ice is no faster than `m_per_day`. Where no stake has ridden with it, it is taken to keep its flow.
-        Stakes that come back elsewhere may have been carried by the ice or by a crew, so a doubt remains.
+        Stakes that come back may have been put there by the ice or by a crew, wherever that is, so a doubt remains.
         """
         drift = self._knowing(flow)._replace(m_per_day=m_per_day)
         flow = drift._steady_flow
@@ -85,10 +88,10 @@ class Drift(NamedTuple):
             rides = leads = could_ride & has_ridden
             reach_m = np.vstack([_unseen_reach_m(flow, blind_days, m_per_day), off_m * could_ride.any()])
             error_m = blind_days * min(_FLOW_ERROR_M_PER_DAY, np.hypot(*flow) / 4)
-            if has_ridden and flow.any() and np.hypot(*off_m) <= _FAR_M + error_m:
-                drift = drift._slipped(-off_m * (1 - error_m / max(np.hypot(*off_m), error_m)))
-            elif np.abs(reach_m).max() > _FAR_M or np.hypot(*off_m) > _FAR_M:
+            if np.abs(reach_m).max() > _FAR_M or np.hypot(*off_m) > _FAR_M:
                 drift = drift._replace(doubts_m=(*self.doubts_m, reach_m - off_m * has_ridden))
+            elif has_ridden and flow.any():
+                drift = drift._slipped(-off_m * (1 - error_m / max(np.hypot(*off_m), error_m)))
         may_be_bank = leads.any() & _rode(steps_m, days + _SHEAR * self.unseen_days, m_per_day)  # the gap's own jump
         away_days = np.fmax(self.away_days + days, np.where(is_seen & ~rides & ~may_be_bank, unseen_days, np.nan))
         steps_m[~rides] = _median(steps_m[leads]) if leads.any() else flow * days
@@ -102,7 +105,8 @@ class Drift(NamedTuple):
     def doubt_m(self) -> np.ndarray:
         """Corners round every further shift that the ice may have had."""
         unseen_m = _unseen_reach_m(self._steady_flow, self.unseen_days.min(), self.m_per_day)
-        return _summed([*self.doubts_m, *self.slips_m, unseen_m])
+        crept_m = np.multiply(self.crept_m, 1 - SLACK_M / max(np.hypot(*self.crept_m), SLACK_M))
+        return _summed([*self.doubts_m, *self.slips_m, unseen_m, -crept_m[None]])
 
     def swept(self, area: shapely.Geometry) -> shapely.Geometry:
         """Wherever it may be."""
@@ -123,10 +127,20 @@ class Drift(NamedTuple):
         if np.hypot(*off_m) * self.timed_days <= _JUMP_M * (self.timed_days + days * is_young):
             timed_days = max(self.timed_days + days, 1 / DAY_S)
             flow = (self.flow * self.timed_days + step_m) / timed_days
-            return self._replace(flow=flow, timed_days=min(timed_days, _FLOW_DAYS), has_jumped=False)
+            drift = self._replace(flow=flow, timed_days=min(timed_days, _FLOW_DAYS), has_jumped=False)
+            return drift._crept(days, step_m) if days >= _CREEP_DAYS else drift
         if self.has_jumped:
             return self._slipped(-off_m)._replace(flow=step_m / days, timed_days=_STEADY_DAYS)
         return self._slipped(-off_m)._replace(has_jumped=True)
+
+    def _crept(self, days: float, step_m: np.ndarray) -> "Drift":
+        """A crew's moves that are each lost in the places' errors add up, while those errors cancel."""
+        if len(lately := (*self.lately, (days, step_m[0], step_m[1]))) < _CREEP_STEPS:
+            return self._replace(lately=lately)
+        spans, steps_m = np.hsplit(np.array(lately), [1])
+        usual = np.argsort(np.hypot(*(steps_m - spans * _median(steps_m / spans)).T))[:_USUAL_STEPS]
+        x, y = self.crept_m + steps_m.sum(axis=0) - spans.sum() * steps_m[usual].sum(axis=0) / spans[usual].sum()
+        return self._replace(lately=(), crept_m=(x, y))
 
     def _slipped(self, by_m: np.ndarray) -> "Drift":
         return self._replace(slips_m=(*self.slips_m, by_m[None])) if np.hypot(*by_m) > _JUMP_M else self

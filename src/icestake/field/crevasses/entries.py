@@ -52,7 +52,7 @@ class Entry(NamedTuple):
 
 def joined(same: list[Entry], sighting: Sighting, t_s: float, xy: np.ndarray, links: Histories) -> Entry:
     """Entries that one sighting shows to be the same crevasse become the first of them."""
-    sightings = _telling([*(each for entry in same for each in entry.sightings), sighting], xy, links)
+    sightings = _telling([*(each for entry in same for each in entry.sightings), sighting], xy, links, t_s)
     jumps = _successive([sighting.jump, *(jump for entry in same for jump in entry.jumps)])
     first_seen_s = min(same[0].first_seen_s, jumps[0].known_s if jumps else t_s)
     return same[0]._replace(first_seen_s=first_seen_s, last_seen_s=t_s, sightings=sightings, jumps=jumps)
@@ -102,12 +102,11 @@ def _successive(jumps: list[Jump | None]) -> list[Jump]:
     return sorted(kept, key=lambda jump: jump.t_s)
 
 
-def _telling(sightings: list[Sighting], xy: np.ndarray, links: Histories) -> list[Sighting]:
+def _telling(sightings: list[Sighting], xy: np.ndarray, links: Histories, t_s: float) -> list[Sighting]:
     """One from before a replanting comes first, since later ones put the old readings at the stakes' new places."""
 
     def first_s(sighting: Sighting) -> float:
-        rows = sighting.links[links.offsets[sighting.links + 1] > links.offsets[sighting.links]]
-        return float(links.t_s[links.offsets[rows]].min(initial=np.inf))
+        return float(links.take(sighting.links).until(t_s).t_s.min(initial=np.inf))
 
     def rank(sighting: Sighting) -> tuple[bool, float]:
         return bool(sighting.drift and sighting.drift.was_replanted), sighting.strength * sighting.line.length

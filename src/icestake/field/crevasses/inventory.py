@@ -146,7 +146,7 @@ class Inventory:
     def _ranging_at(self, t_s: float) -> Ranging:
         if t_s not in self._earlier:
             self._earlier.clear()
-            is_whole = not self._links.has_news(t_s, np.inf).any()
+            is_whole = not self._links.unknown_at(t_s).any()
             self._earlier[t_s] = self.ranging if is_whole else tame(self._links.until(t_s), self._sheet)
         return self._earlier[t_s]
 
@@ -263,7 +263,7 @@ class Inventory:
             def shift_m(at_s: float) -> np.ndarray:
                 return self._published(at_s).xy[banks.stakes] - banks.xy
 
-            is_due = is_whole and not drift.was_watched  # moves that are alike in every span pass for its flow
+            is_due = is_whole  # moves that are alike in every span pass for its flow
             is_due |= (np.isfinite(earlier[last_s][banks.stakes, 0]) & np.isnan(shift_m(t_s)[:, 0])).mean() > _MANY_LOST
             steps = _DRIFT_STEPS if is_due or drift.strays((t_s - last_s) / DAY_S, shift_m(t_s), flow) else 1
             between_s = np.linspace(last_s, t_s, steps + 1)[1:-1].round().tolist()
@@ -274,7 +274,6 @@ class Inventory:
                 stands = stands.after(banks, drift, xy := self._published(to_s).xy, seen_s, to_s)
                 seen_s[np.isfinite(xy[:, 0])] = to_s
             drift = drift.silent_for(self._published(t_s).age_s[banks.stakes] / DAY_S)
-            drift = drift._replace(was_watched=drift.was_watched or (is_whole and not drift.unseen_days.all()))
             return sighting._replace(drift=drift, stands=stands)
 
         return entry._replace(sightings=list(map(drifted, entry.sightings)))

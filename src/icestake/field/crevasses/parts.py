@@ -1,5 +1,6 @@
 """The links beside a crevasse, in parts between which no stake changed its hole. The opening is added up over them."""
 
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -82,7 +83,7 @@ def in_parts(banks: Banks, stands: Stands, links: Histories, cuts: Cuts) -> Part
     own, keys = own.without(~is_held), keys[:, is_held]
     firsts = np.flatnonzero(np.diff(keys, prepend=-1).any(axis=0))
     link, a, b, _ = keys[:, firsts]
-    parts = Histories(a, b, np.append(firsts, len(own.t_s)), own.t_s, own.range_m, own.results, own.known_s)
+    parts = replace(own, a=a, b=b, offsets=np.append(firsts, len(own.t_s)))
     count = len(banks.stakes)
     rider = np.where(np.isinf(stands.until_s) & (np.arange(len(stands.stake)) < count), stands.stake, -1)
     return Parts(banks_with(banks, stands.stake[count:], stands.xy[count:]), parts, link, rider)

@@ -30,13 +30,20 @@ def add_readings(
 
 @_compiled
 def mark_repeats(
-    offsets: np.ndarray, t_s: np.ndarray, range_m: np.ndarray, known_s: np.ndarray, is_repeat: np.ndarray
+    offsets: np.ndarray,
+    t_s: np.ndarray,
+    range_m: np.ndarray,
+    known_s: np.ndarray,
+    late_s: np.ndarray,
+    is_repeat: np.ndarray,
 ) -> None:
-    """Also lowers each `known_s` to the earliest from there on in its link."""
+    """Also lowers each `known_s` to the earliest from there on in its link, and notes by how much."""
     for link in range(len(offsets) - 1):
         for row in range(offsets[link + 1] - 1, offsets[link], -1):
-            known_s[row - 1] = min(known_s[row - 1], known_s[row])
             is_repeat[row] = t_s[row] == t_s[row - 1] and range_m[row] == range_m[row - 1]
+            own_s = min(known_s[row - 1], known_s[row] + late_s[row]) if is_repeat[row] else known_s[row - 1]
+            known_s[row - 1] = min(own_s, known_s[row])
+            late_s[row - 1] = own_s - known_s[row - 1]
 
 
 @_compiled

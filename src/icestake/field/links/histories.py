@@ -5,13 +5,14 @@ from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
+from scipy.ndimage import median_filter
 
 from icestake.field.cores import over_links
 from icestake.field.links.collation import Columns, add_readings, digest_links, mark_repeats
 
 _STAKES = 1 << 32  # more than any survey has
-_BIASES_M = (-1.5, 15.0)  # a blocked path reads long. Any other difference from a tape is a change of the link
 GROWN_M = 1.0  # the least step that closes ground
+_BIASES_M = (-GROWN_M, 15.0)  # a blocked path reads long. A longer tape shows growth, and a shorter is mistyped
 
 
 @dataclass(frozen=True)
@@ -25,6 +26,7 @@ class Histories:
     range_m: np.ndarray
     results: np.ndarray  # how many ranging results each reading is the mean of
     known_s: np.ndarray  # when it, or a later reading of its link, was acknowledged
+    late_s: np.ndarray  # how long after that its own acknowledgement came
 
     def __len__(self) -> int:
         return len(self.a)
@@ -36,9 +38,10 @@ class Histories:
 
     def digest(self, t_s: float) -> bytes:
         """Of all that was known by then."""
-        counts, digests = self.counts_until(t_s), self.pairs.astype(np.uint64)
-        bits = tuple(column.view(f"u{column.itemsize}") for column in self._readings(slice(None)))
-        over_links(lambda own: digest_links(self.offsets[own], counts[own], bits, digests[own]), len(self))
+        known = self.without(self.unknown_at(t_s) & (self.known_s <= t_s)) if self.late_s.any() else self
+        counts, digests = known.counts_until(t_s), self.pairs.astype(np.uint64)
+        bits = tuple(column.view(f"u{column.itemsize}") for column in known._readings(slice(None))[:4])
+        over_links(lambda own: digest_links(known.offsets[own], counts[own], bits, digests[own]), len(self))
         return hashlib.sha256(digests[counts > 0].data).digest()
 
     def compacted(self) -> tuple["Histories", np.ndarray]:
@@ -86,8 +89,14 @@ class Histories:
         offsets = self.offsets - np.searchsorted(np.flatnonzero(readings), self.offsets)
         return Histories(self.a, self.b, offsets, *self._readings(~readings))
 
+    def unknown_at(self, t_s: float) -> np.ndarray:
+        """A mask of the readings that were acknowledged later."""
+        is_unknown, late = self.known_s > t_s, np.flatnonzero(self.late_s)
+        is_unknown[late] = self.known_s[late] + self.late_s[late] > t_s
+        return is_unknown
+
     def until(self, t_s: float) -> "Histories":
-        return self.without(self.known_s > t_s)
+        return self.without(self.unknown_at(t_s))
 
     def take(self, links: np.ndarray) -> "Histories":
         sizes = np.diff(self.offsets)[links]
@@ -96,7 +105,7 @@ class Histories:
         return Histories(self.a[links], self.b[links], offsets, *self._readings(rows))
 
     def _readings(self, rows: np.ndarray | slice) -> list[np.ndarray]:
-        return [column[rows] for column in (self.t_s, self.range_m, self.results, self.known_s)]
+        return [column[rows] for column in (self.t_s, self.range_m, self.results, self.known_s, self.late_s)]
 
 
 def _counts(times_s: np.ndarray, starts: np.ndarray, sizes: np.ndarray, t_s: float | np.ndarray) -> np.ndarray:
@@ -153,22 +162,33 @@ def collate(batches: list[Batch]) -> Histories:
     offsets = np.append(0, np.cumsum(counts))
     t_s, range_m, results, known_s, by_radio = (np.empty(offsets[-1], kind) for kind in "ddfd?")
     stops, unwanted = offsets[:-1].copy(), np.zeros(len(t_s), bool)
+    late_s = np.zeros(len(t_s), np.float32)
 
     def fill(own: slice) -> None:
         for links, batch in zip(owners, batches, strict=True):
             first, stop = links.searchsorted([own.start, own.stop])
             held = t_s, range_m, results, known_s, by_radio
             add_readings(links[first:stop], batch.bounds[first:], batch.columns, offsets, stops, held)
-        mark_repeats(offsets[own.start : own.stop + 1], t_s, range_m, known_s, unwanted)
+        mark_repeats(offsets[own.start : own.stop + 1], t_s, range_m, known_s, late_s, unwanted)
 
     over_links(fill, len(pairs))
     batches.clear()
     if not by_radio.all():
         radioed = np.add.reduceat(by_radio, offsets[:-1], dtype=np.int64)
         for link in np.flatnonzero((radioed > 0) & (radioed < counts)):
-            rows = slice(offsets[link], offsets[link + 1])
-            unwanted[rows] |= _splice(t_s[rows], range_m[rows], by_radio[rows])
-    return Histories(pairs // _STAKES, pairs % _STAKES, offsets, t_s, range_m, results, known_s).without(unwanted)
+            rows = np.arange(offsets[link], offsets[link + 1])
+            is_mistyped = ~by_radio[rows] & (range_m[rows] < _shortest_m(range_m[rows[by_radio[rows]]]) - _BIASES_M[1])
+            unwanted[rows[is_mistyped]], rows = True, rows[~is_mistyped]
+            if not by_radio[rows].all():
+                unwanted[rows] |= _splice(t_s[rows], spliced_m := range_m[rows], by_radio[rows])
+                range_m[rows] = spliced_m
+    readings = t_s, range_m, results, known_s, late_s
+    return Histories(pairs // _STAKES, pairs % _STAKES, offsets, *readings).without(unwanted)
+
+
+def _shortest_m(radioed_m: np.ndarray) -> float:
+    """Of a link's readings, but for a lone wild one."""
+    return float(median_filter(radioed_m, 3, mode="mirror").min())
 
 
 def _splice(t_s: np.ndarray, range_m: np.ndarray, by_radio: np.ndarray) -> np.ndarray:

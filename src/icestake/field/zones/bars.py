@@ -31,11 +31,13 @@ def beside(ends: np.ndarray, range_m: float) -> np.ndarray:
     return shapely.buffer(shapely.linestrings(halves), _HALF_WIDTH * range_m, quad_segs=2)
 
 
-def link_bars(suspects: Suspects, links: Histories, trail: Trail, listed: shapely.Geometry) -> list[Bar]:
+def link_bars(
+    suspects: Suspects, links: Histories, trail: Trail, listed: shapely.Geometry, share: float = 1.0
+) -> list[Bar]:
     """Round each link where it is now, and where its ice is, which differ if its stakes were replanted or are dead.
 
-    A link that lies within the bars of `listed` crevasses is left to those. One whose far end has no place on
-    record, as when its machine's folder was lost, may lie in any direction.
+    A link whose middle `share` lies within the bars of `listed` crevasses is left to those. One whose far end has no
+    place on record, as when its machine's folder was lost, may lie in any direction.
     """
     stakes = np.column_stack([links.a, links.b])[suspects.link]
 
@@ -44,7 +46,8 @@ def link_bars(suspects: Suspects, links: Histories, trail: Trail, listed: shapel
 
     now = trail.places[-1][stakes]
     is_drawn, is_wanted = is_short(now), np.ones(len(stakes), bool)
-    is_wanted[is_drawn] = ~shapely.covers(listed, shapely.linestrings(now[is_drawn]))
+    middles = share * now + (1 - share) * now.mean(axis=1, keepdims=True)
+    is_wanted[is_drawn] = ~shapely.covers(listed, shapely.linestrings(middles[is_drawn]))
     then, stops, first = now.copy(), np.full(len(stakes), -1), trail.stop_before(suspects.sound_s)
     for stop, xy in enumerate(trail.places[:-1]):
         rows = (stops < 0) & (first <= stop) & is_short(xy[stakes])
@@ -81,10 +84,14 @@ class Lifts(NamedTuple):
 
 
 def _grew(ranging: Ranging, rows: np.ndarray, since_s: float, t_s: float) -> bool:
-    """Whether one of these links, or their mean, has surely lengthened since its last readings before then."""
+    """Whether one of these links, or their mean, has surely lengthened since its last readings before then.
+
+    One that began later is held against its first reading.
+    """
     links = ranging.links.take(rows).until(t_s)
     first, stop = links.offsets[:-1], links.offsets[1:]
     middle = first + np.diff(np.append(0, np.cumsum(links.t_s <= since_s))[links.offsets])
+    middle = np.minimum(np.maximum(middle, first + 1), stop)
     before_m, earlier = level_m(links, middle, first, ranging.sigma_m)
     after_m, later = level_m(links, stop, middle, ranging.sigma_m)
     growth_m, variance = after_m - before_m, ranging.sigma_m**2 * (1 / earlier + 1 / later)

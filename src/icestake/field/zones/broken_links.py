@@ -13,6 +13,7 @@ from scipy.spatial import cKDTree
 
 from icestake.field.crevasses.sudden import breaks
 from icestake.field.links.histories import GROWN_M, Histories
+from icestake.field.links.holes import in_order
 from icestake.field.links.rates import Ranging
 from icestake.field.links.stepped import Suspects
 from icestake.field.links.steps import WIDE_M
@@ -102,6 +103,20 @@ def leapt_since_s(
         link, _, seen_s = _leaps(links, t_s, trail, cut_s, map_scale)
         np.maximum.at(since_s, link[seen_s > trail.times_s[0]], np.nextafter(trail.times_s[0], np.inf))
     return since_s
+
+
+def dated_by_their_ends(torn: Suspects, links: Histories, t_s: float) -> Suspects:
+    """It is newer evidence against a link that both its ends range again without it, as when a silence has ended."""
+    if not len(torn.link):
+        return torn
+    ends = np.stack([links.a[torn.link], links.b[torn.link]])
+    own = links.take(np.flatnonzero(np.isin(links.a, ends) | np.isin(links.b, ends))).until(t_s)
+    stakes = np.concatenate([np.repeat(end, np.diff(own.offsets)) for end in (own.a, own.b)])
+    order = np.argsort(keys := in_order(stakes, np.tile(own.t_s, 2)))
+    nexts = order.take(keys[order].searchsorted(in_order(ends, torn.since_s), side="right"), mode="clip")
+    have_ranged = ((stakes[nexts] == ends) & (keys[nexts].imag > torn.since_s)).all(axis=0)
+    again_s = np.where(have_ranged, own.known_s.take(nexts, mode="wrap").max(axis=0), -np.inf)
+    return torn._replace(since_s=np.maximum(torn.since_s, again_s))
 
 
 def _leaps(links: Histories, t_s: float, trail: Trail, cut_s: np.ndarray, map_scale: float) -> Suspects:

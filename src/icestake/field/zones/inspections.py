@@ -1,12 +1,15 @@
 """Crews' inspections. Each is one JSON file in RUN/inspections/, which is never changed.
 
 Empty files in RUN/register/ say which were entered in that folder, and which were withdrawn. So a file that was
-removed differs from one that never came, and no older copy of it undoes its withdrawal.
+removed differs from one that never came, and no older copy of it undoes its withdrawal. A folder whose
+inspections are older than its register gets a census of them, which does the same for one that was removed before.
 """
 
 import hashlib
 import json
 import logging
+import os
+import re
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -22,7 +25,7 @@ from icestake.files import listed, make_folder, write_whole
 from icestake.stake.ports import DAY_S
 from icestake.world.run_folder import INSPECTIONS_FOLDER, REGISTER_FOLDER
 
-_ENTERED, _WITHDRAWN = ".entered", ".withdrawn"
+_ENTERED, _WITHDRAWN, _CENSUS = ".entered", ".withdrawn", ".census"
 
 log = logging.getLogger(__name__)
 
@@ -59,28 +62,42 @@ def _file_of(run: Path, name: str) -> Path:
     return run / INSPECTIONS_FOLDER / f"{name}.json"
 
 
-def _register(run: Path, entry: str) -> None:
+def _register(run: Path, entry: str, content: bytes = b"") -> None:
     if not (path := run / REGISTER_FOLDER / entry).exists():
         make_folder(path.parent)
-        write_whole(path, b"")
+        write_whole(path, content)
+
+
+def _censuses(run: Path) -> list[set[str]]:
+    """The first reader takes one. A backup that is copied over the folder may bring another."""
+    with suppress(OSError):
+        if (run / INSPECTIONS_FOLDER).is_dir() and not any((run / REGISTER_FOLDER).glob("[!.]*")):
+            content = "".join(sorted(f"{path.stem}\n" for path in listed(run / INSPECTIONS_FOLDER, "*.json")))
+            _register(run, _name_of(os.fsencode(content)) + _CENSUS, os.fsencode(content))
+    censuses = []
+    for path in listed(run / REGISTER_FOLDER, f"*{_CENSUS}"):
+        censuses.append(names := set[str]())
+        with suppress(OSError):
+            names.update(re.findall("^[0-9a-f]{12}$", path.read_text(errors="replace"), re.MULTILINE))
+    return censuses
 
 
 def _withdrawn(runs: Sequence[Path]) -> set[str]:
     """By any of the folders. One whose file has been removed is registered as such, if its folder can be written."""
     names = {path.stem for run in runs for path in listed(run / REGISTER_FOLDER, f"*{_WITHDRAWN}")}
     for run in runs:
-        for path in listed(run / REGISTER_FOLDER, f"*{_ENTERED}"):
+        for name in {path.stem for path in listed(run / REGISTER_FOLDER, f"*{_ENTERED}")}.union(*_censuses(run)):
             with suppress(OSError):
-                if not _file_of(run, path.stem).exists():
-                    names.add(path.stem)
-                    _register(run, path.stem + _WITHDRAWN)
+                if not _file_of(run, name).exists():
+                    names.add(name)
+                    _register(run, name + _WITHDRAWN)
     return names
 
 
 def read_inspections(runs: Sequence[Path]) -> list[Inspection]:
     """Those that any of the folders has and none has withdrawn, oldest first. A damaged one is named instead."""
     found, withdrawn = {}, _withdrawn(runs)
-    for path in (path for run in runs for path in listed(run / INSPECTIONS_FOLDER, "*.json")):
+    for run, path in ((each, file) for each in runs for file in listed(each / INSPECTIONS_FOLDER, "*.json")):
         if path.stem in withdrawn:
             continue
         try:
@@ -90,6 +107,12 @@ def read_inspections(runs: Sequence[Path]) -> list[Inspection]:
             continue
         if _name_of(content) != path.stem:
             log.warning("%s is damaged or was edited, so it lifts no bar; remove it, and record it again", path)
+            continue
+        if not (censuses := _censuses(run)):
+            with suppress(OSError):  # it may have been copied here without its entry
+                _register(run, path.stem + _ENTERED)
+        elif path.stem not in set.intersection(*censuses) and not listed(run / REGISTER_FOLDER, path.stem + _ENTERED):
+            log.warning("%s may have been removed and put back, so it lifts no bar; record it again if it holds", path)
             continue
         facts = json.loads(content)
         area = shapely.from_wkt(facts["area"])

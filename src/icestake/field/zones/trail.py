@@ -19,6 +19,7 @@ _FIRST_ROUNDS = 16  # by then most stakes have a place
 _MOST_STOPS = 128
 _GUESSED_S = DAY_S  # the place of a stake that has been silent for so long is a guess
 _CARRIERS = 8
+_MOST_LEVERAGE = 3.0  # by which a fit may magnify the errors of their places
 _CELL = 2.0  # in radio ranges: points that start in one such square share their doubts
 
 
@@ -108,6 +109,23 @@ class Trail(NamedTuple):
                 for row in own[rows]:
                     ridden.doubts_m[row] = doubt_m
         return ridden
+
+    def among_neighbours(self, xy: np.ndarray, stop: int) -> np.ndarray:
+        """Where these points of that stop are now, by an even strain of the stakes that stood round each.
+
+        NaN unless those all fit it, and hold the point between them.
+        """
+        then, now = self.places[stop], self.places[-1]
+        if len(both := np.flatnonzero(np.isfinite(then[:, 0] + now[:, 0]))) < _CARRIERS:
+            return np.nan * xy
+        away_m, near = cKDTree(then[both]).query(xy, _CARRIERS)
+        terms = np.dstack([np.ones(near.shape), (then[both[near]] - xy[:, None]) / self.range_m])
+        fitted = (weights := np.linalg.pinv(terms)) @ now[both[near]]
+        fits = np.linalg.norm(terms @ fitted - now[both[near]], axis=2).max(axis=1) <= SLACK_M
+        fits &= (np.abs(weights[:, 0]).sum(axis=1) <= _MOST_LEVERAGE) & (
+            away_m[:, _CARRIERS // 2] <= 1.5 * self.range_m
+        )
+        return np.where(fits[:, None], fitted[:, 0], np.nan)
 
     def nearest(self, xy: np.ndarray, stop: int) -> np.ndarray:
         """For each point, a few stakes that had a place then. If none had, one that had not."""

@@ -8,7 +8,8 @@ import shapely
 from icestake.field.crevasses.drift import ridden
 from icestake.field.ground import Hazard
 from icestake.field.links.histories import Histories
-from icestake.field.places import PAD_M, TIGHT_M, likely_places, longest_axis_m
+from icestake.field.places import PAD_M, REGION_SCALE, TIGHT_M, likely_places, longest_axis_m
+from icestake.field.zones.trail import Trail
 from icestake.record.alarms import Standing
 from icestake.record.estimates import Estimates
 from icestake.stake.ports import DAY_S, DataSheet
@@ -135,16 +136,17 @@ def vanished_hazards(
     t_s: float,
     sheet: DataSheet,
     past: Mapping[float, np.ndarray] | None = None,
+    held: Mapping[int, shapely.Geometry] | None = None,
 ) -> list[Hazard]:
     """The ground around wherever each may be. One that has no place at all gives none.
 
     Its last ranges mislead once its neighbours are replanted, so its last place also rides on with the ice. `past` has
-    every stake's place at rising times, up to `t_s`.
+    every stake's place at rising times, up to `t_s`. `held` has places that are known without those ranges.
     """
-    places = likely_places(stakes, np.flatnonzero(vanished), links, t_s, sheet)
-    had_place = stakes.reach_m - stakes.growth_m_per_s * stakes.age_s <= TIGHT_M
+    places = dict(held or {})
+    places |= likely_places(stakes, np.setdiff1d(np.flatnonzero(vanished), [*places]), links, t_s, sheet)
     rows = np.array([*places], int)
-    if len(rows := rows[(had_place & (longest_axis_m(stakes) > TIGHT_M))[rows]]):
+    if len(rows := rows[_has_widened(stakes)[rows]]):
         own = stakes.take(rows)
         velocity = np.column_stack([own.vx, own.vy])
         then = np.column_stack([own.x, own.y]) - velocity * own.age_s[:, None]
@@ -154,8 +156,30 @@ def vanished_hazards(
     radius_m = _RADIUS * sheet.radio.range_m
     return [
         Hazard("vanished", stakes.names[stakes.stake[row]], place.buffer(radius_m, quad_segs=3))
-        for row, place in places.items()
+        for row, place in sorted(places.items())
     ]
+
+
+def held_places(stakes: Estimates, vanished: np.ndarray, trail: Trail) -> dict[int, shapely.Geometry]:
+    """By row: where each stands whose region has only grown since, if its old neighbours have kept their pattern."""
+    rows, places = np.flatnonzero(vanished & _has_widened(stakes)), dict[int, shapely.Geometry]()
+    stops = np.searchsorted(trail.times_s, trail.times_s[-1] - stakes.age_s[rows])
+    for stop in np.unique(stops[stops < len(trail.times_s) - 1]).tolist():
+        own, back_s = stakes.take(rows[stops == stop]), trail.times_s[-1] - trail.times_s[stop]
+        xy = trail.among_neighbours(np.column_stack([own.x - own.vx * back_s, own.y - own.vy * back_s]), stop)
+        is_held, radius_m = np.isfinite(xy[:, 0]), np.maximum(_last_reach_m(own) * REGION_SCALE, PAD_M)
+        discs = shapely.buffer(shapely.points(xy[is_held]), radius_m[is_held], quad_segs=2)
+        places.update(zip(rows[stops == stop][is_held].tolist(), discs, strict=True))
+    return places
+
+
+def _last_reach_m(stakes: Estimates) -> np.ndarray:
+    return stakes.reach_m - stakes.growth_m_per_s * stakes.age_s
+
+
+def _has_widened(stakes: Estimates) -> np.ndarray:
+    """Whether each had a place at its last evidence, and has none now."""
+    return (_last_reach_m(stakes) <= TIGHT_M) & (longest_axis_m(stakes) > TIGHT_M)
 
 
 def _pace(log: FieldReadings, t_s: float, stakes: int) -> tuple[np.ndarray, float]:

@@ -1,13 +1,20 @@
-"""Where a stake that was never heard may stand. Nothing but its planting waypoint says so."""
+"""Where a stake that was never heard may stand. Only its planting waypoint, or a field log, says so."""
+
+from functools import reduce
 
 import numpy as np
 import shapely
+from scipy import ndimage
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import dijkstra
 
 from icestake.field.places import PAD_M
 from icestake.field.zones.trail import Trail
 from icestake.stake.ports import DAY_S
+from icestake.world.scenario import FieldReadings
 
 _WAYPOINT_ERROR_M = 5.0  # of a crew's own receiver
+_ANCHORS = 6
 _IN_REACH = 3.0  # in radio ranges: with no placed stake so near, there is no clear ground to close
 
 
@@ -34,3 +41,27 @@ def unheard_places(
                 stops.append(stop)
     padded = shapely.buffer(np.array(areas, object), PAD_M + _WAYPOINT_ERROR_M, quad_segs=2)
     return dict(zip(found, trail.carried(padded, np.array(stops, int)), strict=True))
+
+
+def logged_places(
+    stakes: np.ndarray, log: FieldReadings | None, xy: np.ndarray, map_scale: float
+) -> dict[int, shapely.Geometry | None]:
+    """For each of these `stakes`, the ground within its logged ranges of those that have a place in `xy`.
+
+    Ranges add up along a chain of stakes without one. None if no chain joins it to a place.
+    """
+    if log is None or not len(placed := np.flatnonzero(np.isfinite(xy[:, 0]))):
+        return dict.fromkeys(stakes.tolist())
+    pairs, pair = np.unique(np.sort([log.a, log.b], axis=0), axis=1, return_inverse=True)
+    length_m = np.tile(map_scale * np.maximum(ndimage.median(log.range_m, pair.ravel(), range(pairs.shape[1])), 1), 2)
+    own, peer = np.hstack([pairs, pairs[::-1]])
+    is_loose = np.isnan(xy[own, 0])
+    graph = csr_array((length_m[is_loose], (own[is_loose], peer[is_loose])), (len(xy),) * 2)
+
+    def place(stake: int) -> shapely.Geometry | None:
+        away_m = dijkstra(graph, indices=stake)[placed]
+        near = np.argsort(away_m)[: min(_ANCHORS, np.isfinite(away_m).sum())]
+        discs = shapely.buffer(shapely.points(xy[placed[near]]), away_m[near] + PAD_M + _WAYPOINT_ERROR_M)
+        return reduce(lambda area, disc: area.intersection(disc) or area.union(disc), discs) if len(near) else None
+
+    return {stake: place(stake) for stake in stakes.tolist()}

@@ -1,0 +1,116 @@
+"""Fits smooth flow and one straight gap to the growth of the links round each of many places."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from icestake.kernel_cache import cached_kernel
+
+_NORMALS = np.exp(1j * np.pi * np.arange(18) / 18)
+_POWERS = [(x, degree - x) for degree in (1, 2, 3) for x in range(degree + 1)]  # of the flow's terms in x and y
+_LINKS_A_TERM = 2.5  # fewer links get a flow of a lower degree
+_FEWEST_ACROSS = 3
+
+
+class Windows(NamedTuple):
+    """A row for each place, and a column for each link near it. Ends are complex, in stake spacings from the place."""
+
+    a: np.ndarray
+    b: np.ndarray
+    growth_m: np.ndarray
+    weight: np.ndarray  # the reciprocal of its error, or 0
+
+
+class Fits(NamedTuple):
+    """For each window. Each error is from what its fit leaves unexplained, and no less than the weights say."""
+
+    jump_m: np.ndarray  # by which the banks of the line that explains most have parted, beyond the flow
+    jump_error_m: np.ndarray
+    is_across: np.ndarray  # that line, for each link
+    strain_m: np.ndarray  # of an even flow, in a spacing: along x, along y, and twice the shear
+    strain_error_m: np.ndarray  # of the first two together
+
+
+def fit_windows(windows: Windows) -> Fits:
+    a, b, growth_m, weight = windows
+    unit = weight * (b - a) / np.abs(b - a)
+    terms, count = _terms(b) - _terms(a), np.count_nonzero(weight, axis=1)
+    flow = np.stack([terms * unit.real[..., None], terms * unit.imag[..., None]], axis=-1).reshape(*a.shape, -1)
+    flow = flow[..., [2, 1, *range(3, flow.shape[-1])]]  # a turn changes no link
+    sizes = np.repeat([3, 9, 17], [3, 6, 8])
+    flow *= (is_used := (sizes == 3) | (_LINKS_A_TERM * sizes <= count[:, None]))[:, None]
+    normal = flow.mT @ flow
+    normal += 1e-5 * (weight**2).sum(axis=1)[:, None, None] * np.eye(len(sizes))
+    root = np.linalg.inv(np.linalg.cholesky(normal))
+    basis, data = flow @ root.mT, growth_m * weight
+    left = data - (basis @ (parts := basis.mT @ data[..., None]))[..., 0]
+
+    lines, is_across = np.zeros((len(a), 3)), np.zeros(a.shape, bool)
+    _best_lines(a, b, unit, basis, left, _NORMALS, lines, is_across)
+    gain, jump_m, variance = lines.T
+    misfit = ((left**2).sum(axis=1) - gain) / np.maximum(count - is_used.sum(axis=1) - 2, 1)
+    even, unevenness = root[:, :3, :3], ((data**2).sum(axis=1) - (parts[:, :3, 0] ** 2).sum(axis=1)) / (count - 3)
+    strain_error_m = np.linalg.norm(even[..., 0] + even[..., 1], axis=1) * np.sqrt(np.maximum(unevenness, 1))
+    strain_m = (even.mT @ parts[:, :3])[..., 0]
+    return Fits(jump_m, np.sqrt(variance * np.maximum(misfit, 1)), is_across, strain_m, strain_error_m)
+
+
+def _terms(at: np.ndarray) -> np.ndarray:
+    x, y = ([np.ones(at.shape), each, each * each, each * each * each] for each in (at.real, at.imag))
+    return np.stack([x[of_x] * y[of_y] for of_x, of_y in _POWERS], axis=-1)
+
+
+@cached_kernel(nogil=True, error_model="numpy")
+def _best_lines(
+    a: np.ndarray,
+    b: np.ndarray,
+    unit: np.ndarray,
+    basis: np.ndarray,
+    left: np.ndarray,
+    normals: np.ndarray,
+    lines: np.ndarray,
+    is_across: np.ndarray,
+) -> None:
+    """Sweeps a line along each normal. Its sums change by one link whenever it passes a link's end."""
+    count, terms = basis.shape[1:]
+    ahead, smooth = np.empty(2 * count), np.empty((2, terms))
+    for window in range(len(a)):
+        order = np.arange(2 * count)
+        for normal in normals:
+            back = normal.conjugate()
+            for link in range(count):
+                ahead[link], ahead[count + link] = (a[window, link] * back).real, (b[window, link] * back).real
+            for rank in range(1, 2 * count):  # an insertion sort, since the last normal's order is nearly right
+                end = order[rank]
+                while rank and ahead[order[rank - 1]] > ahead[end]:
+                    order[rank], rank = order[rank - 1], rank - 1
+                order[rank] = end
+            smooth[:] = 0.0
+            across = opens = both = slips = on_open = on_slip = 0.0
+            for rank in range(2 * count - 1):
+                end = order[rank]
+                link, sign = end % count, 1.0 if end < count else -1.0
+                effect = sign * unit[window, link] * back
+                enters = np.sign(ahead[(end + count) % (2 * count)] - ahead[end]) * (effect != 0)
+                across, both = across + enters, both + enters * effect.real * effect.imag
+                opens, slips = opens + enters * effect.real**2, slips + enters * effect.imag**2
+                on_open += effect.real * left[window, link]
+                on_slip += effect.imag * left[window, link]
+                for term in range(terms):
+                    smooth[0, term] += effect.real * basis[window, link, term]
+                    smooth[1, term] += effect.imag * basis[window, link, term]
+                if across < _FEWEST_ACROSS or ahead[order[rank + 1]] == ahead[end]:
+                    continue
+                own_opens, own_both, own_slips = opens + 1e-3 * (opens + slips), both, slips + 1e-3 * (opens + slips)
+                for term in range(terms):
+                    own_opens -= smooth[0, term] ** 2
+                    own_both -= smooth[0, term] * smooth[1, term]
+                    own_slips -= smooth[1, term] ** 2
+                determinant = own_opens * own_slips - own_both**2
+                jump = (own_slips * on_open - own_both * on_slip) / determinant
+                slip = (own_opens * on_slip - own_both * on_open) / determinant
+                if jump * on_open + slip * on_slip > lines[window, 0]:
+                    lines[window, 0], lines[window, 1] = jump * on_open + slip * on_slip, jump
+                    lines[window, 2] = own_slips / determinant
+                    for link in range(count):
+                        is_across[window, link] = (ahead[count + link] > ahead[end]) != (ahead[link] > ahead[end])

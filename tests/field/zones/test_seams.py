@@ -1,0 +1,75 @@
+"""Gaps of a metre that no step shows, and that no search need list."""
+
+import numpy as np
+import pytest
+import shapely
+
+from benchmarks import staged
+from icestake.field.survey import Survey
+from icestake.field.zones.inspections import record_inspection
+from icestake.stake.ports import DAY_S
+from tests.field.support import HOUR_S, clear_m, write
+from tests.field.zones.test_bars import EAST, GAP, XY, grounds
+
+
+def sheared(xy, hour, per_day=0.005):
+    return xy + np.outer(per_day * xy[:, 1] * hour / 24, EAST)
+
+
+def outage(folder, width_m):
+    """A gap opens while all stakes are off for 30 days, and the ice shears by 15%."""
+
+    def track(hour):
+        return sheared(XY, hour) + np.outer(width_m * (XY[:, 0] > 247) * (hour > 400), EAST)
+
+    return write(folder, track, 1008, 6, runs=lambda hour: not 240 < hour < 960)
+
+
+@pytest.mark.parametrize("width_m", [1.2, 3, 7])
+def test_a_gap_that_opened_during_a_months_outage_on_shearing_ice_is_barred(tmp_path, width_m):
+    for moment in Survey([outage(tmp_path, width_m)]).moments([972 * HOUR_S, 1008 * HOUR_S]):
+        assert not clear_m(ground := moment.ground(), sheared(GAP, moment.t_s / HOUR_S))
+        assert ground.clear.area > 20_000
+
+
+def test_ice_that_only_sheared_during_an_outage_stays_clear(tmp_path):
+    before, after = grounds(outage(tmp_path, 0), 240, 1008)
+    assert after.broken.is_empty and after.clear.area > 0.99 * before.clear.area
+
+
+def test_only_an_inspection_from_after_the_gap_lifts_its_bar(tmp_path):
+    run = outage(tmp_path, 2)
+    for hour, is_lifted in ((200, False), (1008, True)):
+        record_inspection([run], hour * HOUR_S, 99 * DAY_S, "Sound", shapely.box(-999, -999, 999, 999))
+        assert bool(clear_m(*grounds(run, 1008), sheared(GAP, 1008))) == is_lifted
+
+
+@pytest.mark.parametrize(("seed", "days"), [(0, 52), (1, 52), (2, 140)])
+def test_a_short_crevasse_is_barred_at_a_metre_however_slowly_it_grew(tmp_path, seed, days):
+    rng = np.random.default_rng(seed)
+    flow = staged.Flow(staged.grid(12, 12, rng), 5 / days, 1.04 / days, length_m=150, angle=rng.uniform(0, 3))
+    (ground,) = grounds(write(tmp_path, lambda hour: flow(hour * HOUR_S), 24 * days, 8), 24 * days)
+    line = flow.line_at(days * DAY_S)
+    assert not ground.clear.intersects(line.intersection(line.centroid.buffer(40))) and ground.clear.area > 190_000
+
+
+@pytest.mark.parametrize(("apart_m", "jitter"), [(45, 0.1), (45, 0.35), (70, 0.2)])
+def test_a_field_of_slow_crevasses_is_barred_at_a_metre(tmp_path, apart_m, jitter):
+    xy = staged.grid(10, 9, np.random.default_rng(8), jitter)
+    run = write(tmp_path, lambda hour: xy + np.outer(1.05 * hour / 1920 * ((xy[:, 0] + 22) // apart_m), EAST), 1920, 8)
+    early, late = grounds(run, 480, 1920)
+    lines = [[(x, 45), (x, 315)] for x in np.arange(2 * apart_m - 22, 350, apart_m)]
+    assert early.broken.is_empty and not any(clear_m(late, line) for line in lines)
+
+
+@pytest.mark.parametrize("fate", ["shuts", "is set back", "is set back while off"])
+def test_a_slow_gaps_bar_ends_only_if_it_is_seen_to_shut(tmp_path, fate):
+    """It is 1.2 m wide on day 30. By day 45 its links have their old lengths."""
+
+    def track(hour):
+        width_m = np.interp(hour / 24, (0, 30, 45), (0, 1.2, 0 if fate == "shuts" else 1.2))
+        shift_m = hour / 48 + width_m * (XY[:, 0] > 247)
+        return XY + np.outer(shift_m if fate == "shuts" or hour < 1080 else (hour - 1080) / 48, EAST)
+
+    run = write(tmp_path, track, 1200, 8, runs=lambda hour: not ("off" in fate and 900 < hour < 1090))
+    assert round(clear_m(*grounds(run, 1200), GAP + 25 * EAST)) == 340 * (fate == "shuts")
