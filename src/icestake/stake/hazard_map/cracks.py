@@ -77,6 +77,7 @@ class CrackWatch:
         self._saved = dict(self._closed_m)
         self._told_m: dict[int, float] = {}  # the same, from the other ends since the last look
         self._reminded_m: dict[int, float] = {}  # the same from other neighbours, by tag, until the link is ranged
+        self.has_found_closed = False  # such a link
         self._denying: set[int] = set()  # those that have said since then that they were replanted ...
         self._excused_s: dict[int, float] = {}  # ... and until when their links' steps therefore count for nothing
         self._denied: set[int] = set()  # those to be told the same of this stake
@@ -219,7 +220,9 @@ class CrackWatch:
         """Those of the links that it was reminded of whose ranges have not returned."""
         ranged = self._histories.keys() & self._neighbours.peers.keys()
         from_m = {each: self._reminded_m.pop(each & TAG) for each in ranged if each & TAG in self._reminded_m}
-        return {each: closed_m for each, closed_m in from_m.items() if not self._is_back(each, closed_m)}
+        still_m = {each: closed_m for each, closed_m in from_m.items() if not self._is_back(each, closed_m)}
+        self.has_found_closed |= len(still_m) < len(from_m)
+        return still_m
 
     def _excuse(
         self, now_s: float, told_m: dict[int, float], torn: dict[int, list[Step]], moves: dict[int, list[Step]]

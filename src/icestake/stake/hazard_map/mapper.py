@@ -53,10 +53,10 @@ class Mapper:
     # Beyond 30 attributes, CPython gives each instance a dictionary of its own, which is slower to read.
     __slots__ = (
         "_alerts", "_atlas", "_began_s", "_bound_m_per_s", "_broken_s", "_calendar", "_call_s", "_cracks", "_due_s",
-        "_ends_s", "_grid", "_has_heard_of_gap", "_inbox", "_inherited", "_is_mapped", "_is_on", "_lapse_s", "_lookout",
-        "_map_budget", "_marked", "_new_disk_until_s", "_own", "_recant_s", "_recants", "_relayed", "_rest",
-        "_restarted", "_retell_s", "_retells", "_round_s", "_sender", "_standing", "_starved", "_step", "_survey",
-        "_vicinity", "_witness", "_word", "_word_s", "lease", "spot_checks",
+        "_ends_s", "_grid", "_has_all_clear", "_has_heard_of_gap", "_inbox", "_inherited", "_is_mapped", "_is_on",
+        "_lapse_s", "_lookout", "_map_budget", "_marked", "_new_disk_until_s", "_own", "_recant_s", "_recants",
+        "_relayed", "_rest", "_restarted", "_retell_s", "_retells", "_round_s", "_sender", "_standing", "_starved",
+        "_step", "_survey", "_vicinity", "_witness", "_word", "_word_s", "lease", "spot_checks",
     )  # fmt: skip
 
     def __init__(
@@ -80,6 +80,7 @@ class Mapper:
         self._cracks = CrackWatch(neighbours, self._vicinity, alarms, disk, model)
         self._witness = Witness(self._vicinity, disk)
         self._inherited, self._has_heard_of_gap = kept_bars.InheritedBar(disk), False
+        self._has_all_clear = False  # from a neighbour whose disk is new too
         self._own, self._sender = Standpoint(self._vicinity, model), Sender(budget, model, survey, is_on)
         stored = kept_bars.StoredBars(disk, model)
         self._atlas = Atlas(self._own, self._vicinity, self._cracks, self._sender, stored, model)
@@ -298,6 +299,8 @@ class Mapper:
 
     def _gaps(self, most: int) -> bytes:
         own = self._cracks.gaps(most)
+        if most > 0 and self._cracks.has_found_closed and self._began_s < self._new_disk_until_s:
+            own = own or vicinity.all_clear(self._vicinity.tag)
         return own + self._witness.reminders(max(most - len(own) // vicinity.WORD.size, 0))
 
     def _begin(self, now_s: float) -> None:
@@ -391,6 +394,7 @@ class Mapper:
             if now_s < self._new_disk_until_s:
                 self._cracks.hear_reminders(now_s, body)
                 self._has_heard_of_gap |= vicinity.names_open_link(body)
+                self._has_all_clear |= vicinity.has_all_clear(body)
             self._due_s = min(self._due_s, self._cracks.due_s)
             links = len(self._vicinity.open_links)
             self._vicinity.hear_gaps(edition, body)
@@ -445,7 +449,7 @@ class Mapper:
         around = self._vicinity.around(self._own.edition, place, own_radius, int(now_s // DAY_S))
         self._atlas.note_drawing(must_relay := drawing.must_relay(around))
         self._mark_triangles(place, sheet)
-        if now_s < self._new_disk_until_s:
+        if now_s < self._new_disk_until_s and not self._has_gap_closed:
             sheet.bar(tiles.NEW_DISKS, place, RANGE_CELLS, is_new=False)
         if self._inherited.stands:
             sheet.bar(tiles.OPENING, place, RANGE_CELLS, is_new=False)
@@ -453,6 +457,12 @@ class Mapper:
             apron, copies = APRON_M / self._grid.cell_m, tiles.COPIES - 1 if must_relay else 1
             drawing.draw(around, place.real, place.imag, apron, sheet.tiles, sheet.marks, copies)
             sheet.may_owe = True
+
+    @property
+    def _has_gap_closed(self) -> bool:
+        """Whether the crevasse that its last disk knew of has been ranged since, and no link is open any more."""
+        is_open = self._cracks.has_open_link or self._vicinity.open_links
+        return (self._has_all_clear or self._cracks.has_found_closed) and not is_open
 
     def _mark_triangles(self, own: complex, sheet: Sheet) -> None:
         """A crack that enters a triangle of links leaves it too, though slip may hide that from both other sides."""

@@ -63,6 +63,15 @@ def reminder(near: int, far: int, closed: int) -> bytes:
     return WORD.pack(far << 8, closed % _WRAP, _REMINDS | near % _REMINDS)
 
 
+def all_clear(near: int) -> bytes:
+    """A reminder of no link: the sender was reminded of some, and has found their ranges to be back."""
+    return reminder(near, near, 0)
+
+
+def has_all_clear(body: bytes) -> bool:
+    return any(whom >= _REMINDS and not closed for _, closed, whom in _about_links(body))
+
+
 def reminders_in(body: bytes, near: int) -> dict[int, int]:
     return {tag: closed for tag, closed, whom in _about_links(body) if whom == _REMINDS | near % _REMINDS}
 
