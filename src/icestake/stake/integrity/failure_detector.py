@@ -49,6 +49,7 @@ _TAG = 0xFFFFFF
 RECORD = wire.Fields(24, 8)
 _KINDS, _WATCH_SLOT = ("lost", "cut"), "watched"  # each kind of alarm has a slot of its name
 _WATCH = struct.Struct("<QdIdd")
+_MET_SLOT, _MET = "met", struct.Struct("<Qd")
 
 
 @dataclass(slots=True)
@@ -82,6 +83,8 @@ class _Watch:
     excused_s: float = -math.inf  # ... and until when that is enough
     is_wanted: bool = False  # another stake asks after it
     answered_s: float = -math.inf  # when its radio last answered an exchange that was made to see if the link holds
+    met_s: float = -math.inf  # when it was first heard, if that was after this stake's other neighbours
+    is_alive: bool = False  # by the word of stakes that came only after it fell silent
     case: _Case | None = None
     sender: Sender = field(default_factory=Sender)
 
@@ -140,6 +143,11 @@ class FailureDetector:
             self._saved = {row[0] for row in rows}
             for address, _, links, flat_m, ranged_s in rows if since_s is not None else ():
                 self._watches[address & _TAG] = _Watch(address, since_s or 0.0, links, flat_m, ranged_s, True)
+        with contextlib.suppress(DiskError, struct.error):
+            for address, met_s in _MET.iter_unpack(disk.slot(_MET_SLOT)):
+                if watch := self._watches.get(address & _TAG):
+                    watch.met_s = met_s
+        self._has_past = bool(self._watches)
         for tag in self._cut.keys() - self._watches.keys():  # nobody would ask after it
             del self._cut[tag]
         for kind, named in self._named.items():
@@ -240,7 +248,7 @@ class FailureDetector:
                 self._clear_s = heard_s
             watch.heard_s, watch.paused_s, watch.excused_s, watch.excuses = heard_s, 0.0, -math.inf, 0
             self._is_among_strangers &= not watch.is_awaited
-            watch.is_awaited = watch.is_wanted = watch.is_long_gone = False
+            watch.is_awaited = watch.is_wanted = watch.is_long_gone = watch.is_alive = False
         if tag in self._lost:
             self._say(tag, HEARD)
         if (watch and watch.case) or self._rumours or self._silent_links or self._cut or self._lost:
@@ -252,6 +260,8 @@ class FailureDetector:
             if tag == self._neighbours.address & _TAG:
                 if word != HEARD:  # as often as one answer takes to arrive
                     self._answers = min(int(1 / (1 - self._heartbeats.loss())), MOST_ANSWERS)
+            elif word == HEARD and watch and self._came_later(sender, watch):
+                self._hear_from_newcomer(watch)
             elif word == HEARD:
                 self._hear_of(tag, watch)
             elif word == CALLS:
@@ -262,6 +272,23 @@ class FailureDetector:
                 self._say(tag, HEARD)
             else:
                 self._take_witness(sender, tag, word, watch)
+
+    @property
+    def _meeting_s(self) -> float:
+        """The `met_s` of a stake that is first heard now. A crowd swaps its peers, so there it cannot tell."""
+        is_settled = self._has_past or self._neighbours.round * self._model.round_s > ABSENT * self._beat_s
+        return self._now_s if is_settled and not self._neighbours.crowded else -math.inf
+
+    def _came_later(self, sender: int, silent: _Watch) -> bool:
+        met_s = watch.met_s if (watch := self._watches.get(sender & _TAG)) else self._meeting_s
+        return met_s > (silent.ranged_s if silent.is_awaited else silent.heard_s)
+
+    def _hear_from_newcomer(self, watch: _Watch) -> None:
+        """The stake lives. But a new link to it may span the gap that tore the old ones, and show nothing of that."""
+        watch.is_alive = True
+        if watch.address & _TAG in self._lost:
+            self._raise("cut", watch.address)
+            self._withdraw("lost", watch.address & _TAG)
 
     def _hear_of(self, tag: int, watch: _Watch | None) -> None:
         """Another stake hears it. That excuses only a link that was being asked about, and not for good."""
@@ -348,7 +375,7 @@ class FailureDetector:
         self._listed_s = self._now_s
         for address, peer in neighbours.peers.items():
             if (watch := watches.get(address & _TAG)) is None:
-                watch = watches[address & _TAG] = _Watch(address, peer.heard_s)
+                watch = watches[address & _TAG] = _Watch(address, peer.heard_s, met_s=self._meeting_s)
             if peer.link:
                 watch.links = int(neighbours.table[peer.slot, FLAGS]) // LINKS
                 watch.flat_m, watch.ranged_s = peer.flat_m, peer.link.t_s
@@ -361,8 +388,9 @@ class FailureDetector:
         ranged = [each for each in watches.values() if each.flat_m]
         if (addresses := {each.address for each in ranged}) != self._saved:
             rows = b"".join(_WATCH.pack(w.address, w.heard_s, w.links, w.flat_m, w.ranged_s) for w in ranged)
+            met = b"".join(_MET.pack(w.address, w.met_s) for w in ranged if w.met_s > -math.inf)
             with contextlib.suppress(DiskError):
-                self._disk.commit(Changes(slots=[(_WATCH_SLOT, rows)]))
+                self._disk.commit(Changes(slots=[(_WATCH_SLOT, rows), (_MET_SLOT, met)]))
                 self._saved = addresses
 
     def _await_the_logged(self) -> None:
@@ -432,7 +460,8 @@ class FailureDetector:
             self._ask(watch, case, missing)
             if now_s - case.told_s < SETTLING * beat_s or self._is_in_storm(watch, case, missing):
                 continue
-            if self._silent_s(watch) >= (ABSENT + SETTLING) * beat_s and self._is_proven(watch, case):
+            is_overdue = self._silent_s(watch) >= (ABSENT + SETTLING) * beat_s and not watch.is_alive
+            if is_overdue and self._is_proven(watch, case):
                 self._lose(watch, case)
             elif case.may_have_left and not self._is_together(case, now_s):  # or it would witness each later leaving
                 self._withdraw("cut", watch.address & _TAG)
