@@ -67,3 +67,15 @@ def test_a_route_is_read_whole_or_said_not_to_be_watched(tmp_path):
     for body, problem in (garmin, "the route is not watched"), (track, "the route is cut by a crevasse"):
         path.write_text(f'<gpx version="1.1" creator="team" xmlns="http://www.topografix.com/GPX/1/1">{body}</gpx>')
         assert watch.problem(CRACKED)[0] == problem
+
+
+@pytest.mark.parametrize("from_y", [-2, -20], ids=["apart", "joined"])
+@pytest.mark.parametrize("kind", ["crevasse", "vanished", "off_ice", "steep", "uncertain"])
+def test_a_hazard_beside_the_way_hides_none_of_its_kind_ahead(kind, from_y):
+    areas = shapely.box(X - 200, Y - 60, X + 200, Y - 8), shapely.box(X + 20, Y + from_y, X + 60, Y + 40)
+    ground = Ground(0.0, CRS, BOX, shapely.box(*BOX) - shapely.union_all(areas))
+    if kind != "uncertain":
+        ground = ground.avoiding([Hazard(kind, "", area) for area in areas])
+    said = [nearby(ground, X + 20 - ahead_m, Y) for ahead_m in (60, 45, 20, 9)]
+    assert len({problem for problem, _ in said}) == 4
+    assert [where for _, where in said[1:]] == [f": 8 m to the south and {m} m to the east" for m in (45, 20, 9)]

@@ -1,5 +1,6 @@
 """What a handheld warns of. Each warning is a problem, empty if there is none, and details that may change."""
 
+import cmath
 import math
 from bisect import bisect_left
 from collections.abc import Iterable, Iterator
@@ -25,10 +26,10 @@ def nearby(ground: Ground, x: float, y: float) -> tuple[str, str]:
     """All barred ground within `WARNINGS_M`, nearest and worst first, and where the nearest point of each is."""
     here, under = shapely.Point(x, y), []
     rings: list[list[tuple[str, str]]] = [[] for _ in WARNINGS_M]
-    for what, part in _barred(ground, here.buffer(WARNINGS_M[-1] * ground.map_scale)):
-        dx, dy = shapely.get_coordinates(shapely.shortest_line(here, part))[1] - (x, y)
-        if away_m := math.hypot(dx, dy) / ground.map_scale:
-            point = _POINTS[round(math.atan2(dy, dx) / math.tau * len(_POINTS)) % len(_POINTS)]
+    barred = _barred(ground, here.buffer(WARNINGS_M[-1] * ground.map_scale))
+    for what, way in [(what, way) for what, part in barred for way in _ways_to(part, here)]:
+        if away_m := abs(way) / ground.map_scale:
+            point = _POINTS[round(cmath.phase(way) / math.tau * len(_POINTS)) % len(_POINTS)]
             rings[bisect_left(WARNINGS_M[:-1], away_m)].append((what, f"{away_m:.0f} m to the {point}"))
         else:
             under.append(what)
@@ -38,6 +39,20 @@ def nearby(ground: Ground, x: float, y: float) -> tuple[str, str]:
             problems.append(f"{kinds} {'are' if near[1:] else 'is'} within {ring_m:g} m")
     places = " and ".join(place for near in rings for _, place in near)
     return "; ".join(problems), f": {places}" if places else ""
+
+
+def _ways_to(part: shapely.Geometry, here: shapely.Point) -> list[complex]:
+    """To the nearest point of each piece, and of each side from which a piece bends round towards that place."""
+    at, ways = complex(here.x, here.y), []
+    for piece in polygons_of(part):
+        rest, width = piece, 2 * here.hausdorff_distance(piece)
+        while rest:
+            ways.append(way := complex(*shapely.shortest_line(here, rest).coords[1]) - at)
+            if abs(way) < _SLIVER_M:
+                break
+            beyond = [at + way / 2 + way / abs(way) * width * corner for corner in (-1j, 1 - 1j, 1 + 1j, 1j)]
+            rest = rest - shapely.Polygon([(each.real, each.imag) for each in beyond])
+    return sorted(ways, key=abs)
 
 
 def has_closed_near(before: Ground, now: Ground, x: float, y: float) -> bool:
