@@ -206,6 +206,8 @@ class Console:
         self._handheld.move_to(*self._at)
         for payload in self._handheld.wake(now_s, heard):
             self._radio.send(payload)
+        unheard = "no stake answers this radio, so its clear ground lapses" * self._handheld.is_unheard
+        self._warn("answer", unheard, ": check its transmitter")
         self._woke_s, self._was_sure = now_s, is_sure
         self._sure_rounds += is_sure
 

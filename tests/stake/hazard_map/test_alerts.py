@@ -93,6 +93,7 @@ def shows(handheld, number, *frames):
 
 def handheld_and_map(stakes=13):
     handheld = Handheld(CONFIG, 0.0, 0.0, 43.0 * ROUND_S)
+    handheld._listener.is_answered = lambda _: True  # with real pulses, their lapse would hide every other rule
     assert not any(shows(handheld, number) for number in range(43, 55))
     sheet = Sheet(Grid(model_of(CONFIG.sheet, CONFIG.box, ROUND_S)).place(0.0, 0.0))
     near = sheet.marks[tiles.NEARNESS] == tiles.HOME

@@ -6,8 +6,11 @@ import shapely
 
 from icestake.record.handhelds import shape_of
 from icestake.stake.hazard_map import tiles
-from icestake.stake.hazard_map.frames import ALERT, TILES
+from icestake.stake.hazard_map.frames import ALERT, PULSE, TILES
 from icestake.stake.hazard_map.grid import NAMES, TILE_CELLS, Grid, tile_of
+from icestake.stake.hazard_map.handheld import Handheld
+from icestake.stake.hazard_map.horizon import Horizon
+from icestake.stake.hazard_map.lease import ASKED_ROUNDS, pulse
 from icestake.stake.hazard_map.sheet import Sheet
 from icestake.stake.hazard_map.vicinity import pack_place
 from icestake.stake.model import model_of
@@ -97,3 +100,21 @@ def test_a_silent_stake_between_two_districts_closes_the_one_behind_it(plane, is
     sheet.bar(plane, GRID.place(places[int(is_between)].real + 90, places[0].imag), 1.0, is_new=True)
     shows(handheld, 62, (TILES, sheet.compose(tiles.FAR, 600, 600, 17, 238)[0]))
     assert is_clear(handheld, places) == [True, False, not is_between]
+
+
+@pytest.mark.parametrize(("rounds", "is_shown"), [(None, False), (20, False), (ASKED_ROUNDS - 1, True)])
+def test_overheard_ground_is_shown_only_if_stakes_answer_the_call(rounds, is_shown):
+    """A short lease is that of a handheld far off."""
+    ground, handheld = handheld_and_map()[1], Handheld(CONFIG, 0.0, 0.0, 43.0 * ROUND_S)
+    answers = [(PULSE, pulse(1, rounds))] if rounds else []
+    shown = [shows(handheld, number, ground, *answers) for number in range(43, 60)]
+    assert any(shown) == is_shown != handheld.is_unheard
+
+
+def test_the_horizon_fades_once_stakes_no_longer_answer():
+    horizon = Horizon(model_of(CONFIG.sheet, CONFIG.box, ROUND_S))
+    for number in range(31):
+        horizon.advance(number * ROUND_S)
+    whole = horizon.cells
+    horizon.fade((30 + ASKED_ROUNDS / 2) * ROUND_S)
+    assert horizon.cells == pytest.approx(whole / 2)

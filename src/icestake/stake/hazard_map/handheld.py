@@ -85,14 +85,16 @@ class Handheld:
         self._now_s = now_s
         if was_cut_off and self._heard_s[-1] == now_s:
             self.join_again()
-        if self._heard_s[-1] == now_s or not self._wakes:
-            self._horizon.advance(now_s)
         self._wakes += 1
         editions = Editions(self._survey, newest, 2 * self._wakes)
         self._turn_pages(newest)
         for arrived_s, frame in heard:
             if frame >= frames.FIRST and editions.is_sound(frame):
                 self._take(*frames.kind_and_edition(frame, newest), frame, arrived_s)
+        if self._wakes == 1 or (self._heard_s[-1] == now_s and self._listener.is_answered(now_s)):
+            self._horizon.advance(now_s)
+        elif self._heard_s[-1] == now_s:
+            self._horizon.fade(now_s)
         self._watch(newest, heard)
         missed = sum(edition < newest for edition in self._stakes.values())
         if missed >= max(MISSED, MISSED_SHARE * len(self._stakes)) and now_s >= self._calendar.time_s(newest, DRAW + 1):
@@ -231,6 +233,12 @@ class Handheld:
         rounds = max(SILENT_ROUNDS, HEARTBEATS_ROUNDS / (len(self._stakes) or FEW_STAKES))
         silent_s = max(self._now_s - self._heard_s[-1], (self._now_s - self._heard_s[0]) / FAINT_TIMES)
         return silent_s > rounds * self._round_s
+
+    @property
+    def is_unheard(self) -> bool:
+        """Whether it hears stakes, and they have long given no sign of hearing it."""
+        has_waited = self._wakes > self._joined + lease.UNANSWERED_ROUNDS and not self._is_cut_off
+        return has_waited and not self._listener.is_answered(self._now_s)
 
     @property
     def _shows_nothing(self) -> bool:

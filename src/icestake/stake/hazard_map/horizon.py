@@ -28,11 +28,15 @@ class Horizon:
         self.cells = self._least
 
     def advance(self, now_s: float) -> None:
-        """Call it at each wake at which stakes are in earshot. Without those, the lease fades from its edge inwards."""
-        passed_s, self._asked_s = now_s - self._asked_s, now_s
-        if passed_s <= ASKING_ROUNDS * self._round_s:
+        """Call it at each wake at which stakes are in earshot, and hear the handheld."""
+        if (passed_s := now_s - self._asked_s) <= ASKING_ROUNDS * self._round_s:
             self.cells = min(self.cells + self._cells_per_s * passed_s, HELD_CELLS)
-        else:
+        self.fade(now_s)
+        self._asked_s = now_s
+
+    def fade(self, now_s: float) -> None:
+        """Without those, the lease fades from its edge inwards."""
+        if (passed_s := now_s - self._asked_s) > ASKING_ROUNDS * self._round_s:
             self.cells = max(min(self.cells, HELD_CELLS * (1 - passed_s / self._round_s / ASKED_ROUNDS)), self._least)
 
     def rounds_to(self, cells: float) -> int:

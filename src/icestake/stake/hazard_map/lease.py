@@ -28,6 +28,7 @@ from icestake.stake.radio.wire import Message
 # journal/handhelds/news-that-keeps-its-deadline.md has the sums behind these.
 ASKED_ROUNDS = 50  # a hop takes one off, and more among busy stakes. The map ends at about 35 hops
 ASKING_ROUNDS = 4  # between a handheld's pulses
+UNANSWERED_ROUNDS = 3 * ASKING_ROUNDS  # one of those may be lost, and a stake that speaks anyway pulses seldom
 RENEWALS = 8  # a stake that is heard anyway still sends so many pulses in the time that its lease has left
 ANSWER_ROUNDS = 3  # any stake answers that call for so long, and keeps a promise that it has lowered
 PULSE_SHARE, NEAR_SHARE = 0.16, 0.48  # of the budget, at most: for any stake, and for one whose news is due soon
@@ -58,11 +59,15 @@ class Listener:
         paid_s = 3600 * self.pulse_bytes / (PULSE_SHARE * max(radio.budget_bytes_per_hour, 1))
         self.period_s = math.ceil(paid_s / model.round_s) * model.round_s
         self.silence = SilenceWatch(model, self.period_s)
-        self._until_s = self.heard_s = -math.inf
+        self._until_s = self._promised_s = self.heard_s = -math.inf
         self.is_check_asked = False  # of links, by a neighbour
 
     def is_held(self, now_s: float) -> bool:
         return now_s < self._until_s
+
+    def is_answered(self, now_s: float) -> bool:
+        """Whether a stake has lately promised as long a lease as only a handheld beside it gives."""
+        return now_s < self._promised_s - (ASKED_ROUNDS - UNANSWERED_ROUNDS) * self._round_s + self.period_s
 
     def hear(self, now_s: float, arrived_s: float, body: bytes) -> list[Doubt]:
         """Takes the body of a pulse. Returns the doubts that ride on it."""
@@ -76,6 +81,7 @@ class Listener:
         until_s = now_s + (min(rounds % URGENT, ASKED_ROUNDS) - 0.5) * self._round_s
         self._until_s = max(self._until_s, until_s)
         if tag != HANDHELD_TAG:
+            self._promised_s = max(self._promised_s, until_s)
             self.silence.watch(tag, heard_s := self._note_arrival(now_s, arrived_s), until_s, promised)
             self.silence.hear_report(tag, heard_s, body[stop:])
         return list(DOUBT.iter_unpack(body[first:stop]))
