@@ -13,7 +13,7 @@ Asking after 22 rounds mended that, but sound stakes were then asking each other
 last heard was also up to 8 rounds stale. It is now exact for these peers. In a crowd their frames also went unopened, as `test_sifting_changes_nothing...` showed, so a silence
 counts only from when the watch began, and their frames are opened from then on.
 
-**Still open (K104).** Measured readings wait 22 hours as before. About 3% of links are out at any time, for two hours on average, and each such outage would copy a whole log. No shorter wait was measured.
+Measured readings [followed later](a-dead-stakes-readings-had-one-copy.md).
 
 **Cost.** A stake with uncollected submissions looks at its peers every 8 rounds instead of hourly.
 

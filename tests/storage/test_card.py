@@ -117,3 +117,11 @@ def test_a_stake_starts_on_a_card_that_has_become_read_only_and_listens_once_it_
             opened = stack.enter_context(card(config.disk))
             assert opened.peers() and not select.select([first_listener(stack, config)], [], [], 0)[0]
         assert put_back(stack, config, opened) and control_socket.is_there(config.disk)
+
+
+@pytest.mark.parametrize("mishap", [Path.unlink, lambda path: path.write_bytes(b"")], ids=["removed", "emptied"])
+def test_a_disk_of_which_only_the_twin_is_left_gets_its_readings_back(disk, tmp_path, mishap):
+    copy = copy_of(disk.path, tmp_path / "cut")
+    for ending in "", "-wal":
+        mishap(Path(f"{copy}{ending}"))
+    assert after_a_boot(copy) == set(read_entries(disk.path))

@@ -13,15 +13,16 @@ class CardDisk(SqliteDisk):
 
     is_counted = True
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, survey: bytes) -> None:
+        """`survey` is the mark that a new file would get."""
         super().__init__(path)
-        self._twin, self._is_recovered = Twin(path), False
+        self._twin, self._survey, self._is_recovered = Twin(path), survey, False
 
     def recover(self) -> None:
         """Before its first use: makes again any commits that only the twin has. It must be of the same survey."""
         if not self._is_recovered:
             kept = read_twin(self._twin.path, self._commits())
-            if kept.rows and kept.survey == self.slot(SURVEY_SLOT):
+            if kept.rows and kept.survey in (self._survey, self.slot(SURVEY_SLOT)):
                 super().commit(Changes(drop=kept.dropped, enter=kept.held))
             self._is_recovered = True
 

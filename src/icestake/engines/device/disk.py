@@ -75,16 +75,15 @@ class _SurveyDisk(CardDisk):
     """Its peers, times and places would be silently wrong in another survey, so its first commit names its own."""
 
     def __init__(self, config: Config, lock: _Lock) -> None:
-        super().__init__(config.disk)
         self._lock = lock
         self._start, self._crs, self._is_marked = config.start.astimezone(UTC).isoformat(), config.crs, False
         self._name = [config.survey] if config.survey else []
+        super().__init__(config.disk, json.dumps([self._start, self._crs, *self._name]).encode())
 
     def commit(self, changes: Changes) -> None:
         self._hold_lock()
         if not self._is_marked and self.is_unmarked():
-            mark = json.dumps([self._start, self._crs, *self._name]).encode()
-            changes = changes._replace(slots=[*changes.slots, (SURVEY_SLOT, mark)])
+            changes = changes._replace(slots=[*changes.slots, (SURVEY_SLOT, self._survey)])
         super().commit(changes)
         self._is_marked = True
 
