@@ -28,6 +28,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 
 ## Targets, structure and testing
 
+- [A test judged a handheld while its hosts stopped](project/a-test-judged-a-handheld-while-its-hosts-stopped.md)
 - [Five tests that two redraws broke](project/what-a-partial-list-redrew.md)
 - [Four tests that the redraw of format 8 left failing](project/what-format-8-redrew.md)
 - [Limits of any design, and what holds in their place](project/limits-of-any-design.md)
@@ -295,6 +296,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [`collect` exited 0 before a host had its readings back](hosts/collect-before-catching-up.md)
 - [`readings` assumed that a folder was whole](hosts/readings-assumed-a-whole-folder.md)
 - [`readings` doubted a gap that had been made up for](hosts/gaps-that-were-made-up-for.md)
+- [`readings` missed a loss in four more ways](hosts/one-rule-for-lost-disks.md)
 - [`readings` omitted disks without a word](hosts/readings-omitted-disks.md)
 - [`retire` and `replace` ousted machines that still ran](hosts/ousting-machines-that-still-ran.md)
 - [`status` was quadratic in folders](hosts/status-was-quadratic-in-folders.md)
@@ -359,6 +361,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [One copy of a disk hid the others](hosts/one-copy-hid-the-others.md)
 - [One key, one reading, with no coordinator](hosts/keys-across-hosts.md)
 - [Only 34% of stakes were usable after three of eight hosts were retired](hosts/a-third-usable-after-three-retirements.md)
+- [Paused clients held every reply](hosts/paused-clients-held-every-reply.md)
 - [Readings counted as held back for good](hosts/held-back-for-good.md)
 - [Readings were repaired by a path for each pair of stores](hosts/one-reconciliation.md)
 - [Rebooted homes vouched for each other, and a dead host could not be given up](hosts/retiring-hosts.md)
@@ -402,6 +405,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 ## The record and its checks
 
 - [`check` did not judge restored stakes, or miss a killed host's last traffic](checking/traffic-that-check-did-not-miss.md)
+- [`check` excused gaps at any time](checking/check-excused-gaps-at-any-time.md)
 - [`check` excused real losses](checking/check-excused-real-losses.md)
 - [`check` passed a record without its handhelds' rows](checking/missing-handhelds-passed.md)
 - [`check` passed records with gaps](checking/check-passed-records-with-gaps.md)
@@ -622,9 +626,11 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Ground metres on a map that is not true to scale](planning/map-scale.md)
 - [Heights called `altitude` were dropped](planning/heights-under-another-name.md)
 - [Ids in CSV files](planning/ids-in-csv-files.md)
+- [Old pyramids hid a steep step](planning/old-pyramids-hid-a-steep-step.md)
 - [One survey could get two datum transformations](planning/two-datum-transformations.md)
 - [Reading tables as spreadsheets save them](planning/reading-tables.md)
 - [Swapped axes put a Swiss survey in the Atlantic](planning/swapped-axes.md)
+- [Three more guesses about ground files](planning/three-more-guesses-about-ground-files.md)
 - [Tools guessed where they should have refused](planning/tools-that-guessed.md)
 - [Two slips of input passed in silence](planning/slips-that-pass.md)
 - [Where a plan puts its GPS stakes](planning/gps-placement.md)

@@ -9,6 +9,7 @@ import pytest
 from icestake.engines.host import client
 from icestake.errors import LaterError, noted_in
 from icestake.field.links.held_back import held_readings
+from icestake.record.accounting import traces_in
 from icestake.record.gathering import gather
 from icestake.record.machines import reports_in
 from icestake.record.run import open_run
@@ -16,7 +17,6 @@ from icestake.storage.holdings import read_holdings
 from tests.engines.host.cut_off import CUT, MODULE, RACK
 from tests.engines.host.support import LOOPBACK, PATIENCE_S, Fleet, acks, answer, eventually, fleet, frozen, line
 from tests.engines.test_retire import FOREVER_S, SPEEDUP
-from tests.open_bugs.marks import expect_failure
 from tests.world.support import write
 
 
@@ -39,6 +39,15 @@ def reported_s(runs, host):
     """How far these folders' logs show that host to have come."""
     lives = read_holdings(runs, [], []).lives
     return max((life.reported_s for name, life in lives.items() if name[0] == host), default=0)
+
+
+def logged_again(runs):
+    return {name[0] for name, life in read_holdings(runs, [], []).lives.items() if life.recorded_s}
+
+
+def heard_s(runs, host):
+    """How far these folders' reports show that host to have come."""
+    return max((trace.signed_s for name, trace in traces_in(runs).items() if name[0] == host), default=0)
 
 
 def test_no_submission_is_confirmed_while_the_other_rack_stalls(tmp_path):
@@ -172,7 +181,7 @@ def test_a_clean_stop_does_not_hide_two_machines_that_ran_and_were_lost_after_it
 
 
 @pytest.mark.parametrize("has_backups", [False, True])
-def test_a_host_that_is_lost_with_both_its_keepers_is_missed(tmp_path, request, has_backups):
+def test_a_host_that_is_lost_with_both_its_keepers_is_missed(tmp_path, has_backups):
     with fleet(tmp_path, write(tmp_path / "s", line(12), duration_s=FOREVER_S), 6, SPEEDUP) as hosts:
         confirm_on_each(hosts, "first", range(6))
         with frozen(*(hosts.hosts[index] for index in (0, 2, 4))):
@@ -180,17 +189,46 @@ def test_a_host_that_is_lost_with_both_its_keepers_is_missed(tmp_path, request, 
             for backup, data in zip(backups, hosts.data[::2], strict=True):
                 shutil.rmtree(backup / "disks")
                 shutil.copytree(next(data.iterdir()), backup / "disks")
+        copied_s = hosts.now_s()
         confirm_on_each(hosts, "lost", [0])
-        if not has_backups:
+        if has_backups:
+            eventually(lambda: all(heard_s(hosts.runs[1::2], host) > copied_s + 60 for host in (0, 2, 4)))
+        else:
             start_empty(hosts, 0, 2, 4)
             confirm_on_each(hosts, "last", (0, 2, 4))
     for data in hosts.data[1::2]:  # on a busy machine, these may have stood in for a keeper
         for path in data.glob("*/mirror/[024]-*") if has_backups else ():
             path.unlink()
     found = gather(hosts.runs[1::2] + backups if has_backups else hosts.runs)
-    if has_backups:
-        expect_failure(request, "no other host notes how long it went on hearing those three")
     assert "lost 0" in listed(found) or "hosts 0, 2, 4 fell silent together" in "".join(found.doubts)
+
+
+def test_a_rack_that_the_others_have_never_heard_acknowledges_nothing_until_they_do(tmp_path):
+    with ExitStack() as stack:
+        hosts = in_racks(stack, tmp_path, "aaabb")
+        for index in RACK:
+            hosts.start(index)
+        run = hosts.runs[3]
+        eventually(lambda: acks(run) or any(each["acks_held_back"] and each["wall_s"] > 10 for each in reports_in(run)))
+        assert not acks(run)
+        hosts.start(0)
+        eventually(lambda: acks(run))
+
+
+def test_a_machine_may_be_lost_in_the_job_after_all_were_killed_and_cleaned(tmp_path):
+    with fleet(tmp_path, write(tmp_path / "s", line(6), duration_s=FOREVER_S), 3, SPEEDUP) as hosts:
+        confirm_on_each(hosts, "first", range(3))
+        eventually(lambda: all(heard_s([run], 0) for run in hosts.runs[1:]))
+        for host in hosts.hosts.values():
+            host.kill()
+        for index, data in enumerate(hosts.data):
+            shutil.rmtree(data)
+            hosts.start(index)
+        eventually(lambda: len(logged_again(hosts.runs[1:])) == 3)
+        back_s = hosts.now_s()
+        eventually(lambda: reported_s(hosts.runs[1:], 0) > back_s)
+    found = gather(hosts.runs[1:])
+    assert "first 0" in listed(found) and not found.doubts
 
 
 def test_two_empty_hosts_do_not_vouch_for_each_other_while_their_other_keeper_is_down(tmp_path):

@@ -5,7 +5,8 @@ that are as long as it counted them. One machine may be unaccounted for if its l
 whatever it acknowledged.
 """
 
-from collections.abc import Container, Sequence
+from collections import defaultdict
+from collections.abc import Container, Mapping, Sequence
 from pathlib import Path
 
 from icestake.errors import noted_in
@@ -15,20 +16,46 @@ from icestake.record.torn import is_from_before_lists, lists_of_acks
 from icestake.record.whole import open_record
 from icestake.storage.copies import Copies
 from icestake.storage.holdings import Holdings
-from icestake.storage.lives import LoggedLife, lost_together, wholly_logged
+from icestake.storage.lives import Evidence, LoggedLife, Trace, lost_together, wholly_logged
 from icestake.storage.releases import Name, load_releases
 from icestake.storage.retirements import replaced_in_company, retired_alone
 from icestake.world.run_folder import CHECKPOINT_FOLDER, read_run
+from icestake.world.scenario import Scenario
 
 ACKS = ("acks",)
 _HOSTS_NAMED = 20
 
 
-def unaccounted(holdings: Holdings, stakes: int, is_record_whole: bool) -> list[str]:
-    """Why readings may have been acknowledged that neither these holdings nor their folders' record show."""
+def traces_in(runs: Sequence[Path]) -> dict[Name, Trace]:
+    """What the hosts' reports say of their own lives, and of those that they heard."""
+    traces = defaultdict[Name, Trace](Trace)
+    for report in (report for run in runs for report in _reports(run) if "life" in report):
+        traces[report["host"], report["life"]] |= Trace(report["first_s"])
+        for host, life, signed_s in report.get("heard", ()):
+            traces[host, life] |= Trace(signed_s, signed_s)
+    return dict(traces)
+
+
+def recorded_lives(run: Path) -> dict[int, float]:
+    """How far each life went that ran in this folder, if the record has all their readings. A new one has begun."""
+    lives = {report["life"]: report["last_s"] for report in _reports(run) if "life" in report}
+    if lives and len(lists_of_acks(run)) > len(lives):
+        with noted_in([]):
+            open_record([run], ACKS, ACKS)
+            return lives
+    return {}
+
+
+def unaccounted(
+    holdings: Holdings, traces: Mapping[Name, Trace], scenario: Scenario, is_record_whole: bool
+) -> list[str]:
+    """Why readings may have been acknowledged that neither these holdings nor their folders' record show.
+
+    The traces must have been read before the holdings, since hosts may be running.
+    """
     if max(each.hosts for each in holdings.found) > 1:
-        return _of_hosts(holdings, is_record_whole)
-    found, has_all = holdings.found, len(holdings.stakes) == stakes
+        return _of_hosts(holdings, traces, scenario.duration_s, is_record_whole)
+    found, has_all = holdings.found, len(holdings.stakes) == len(scenario.stakes)
     if is_office(found[0].run):
         return [] if is_record_whole else ["the office's record is not whole"]
     if read_run(found[0].run).get("engine") == "sim" and not has_all:
@@ -44,7 +71,7 @@ def unaccounted(holdings: Holdings, stakes: int, is_record_whole: bool) -> list[
     return ["the record cannot say what the stakes had acknowledged, and their final disks are not all here"]
 
 
-def _of_hosts(holdings: Holdings, is_record_whole: bool) -> list[str]:
+def _of_hosts(holdings: Holdings, traces: Mapping[Name, Trace], end_s: float, is_record_whole: bool) -> list[str]:
     runs, logged = [each.run for each in holdings.found], wholly_logged(holdings.lives)
     present, reported_s = set[int](), dict[Name, float]()
     for each in holdings.found:
@@ -62,9 +89,9 @@ def _of_hosts(holdings: Holdings, is_record_whole: bool) -> list[str]:
     absent = [host for host in range(max(each.hosts for each in holdings.found)) if host not in present]
     if doubts := _absences(absent, logged, retired_alone(runs), _former_machines(holdings.found)):
         return doubts
-    if hosts := lost_together(holdings.lives, reported_s):
+    if hosts := lost_together(Evidence(holdings.lives, traces, reported_s, end_s)):
         return [
-            f"{_named(hosts)} fell silent together, and may have acknowledged measured readings that only they held. "
+            f"{_named(hosts)} fell silent together, and may have acknowledged readings that only they held. "
             "Their folders of that time are lost, or are not among these; an earlier backup does not stand for them"
         ]
     return []

@@ -12,7 +12,7 @@ import pyarrow.compute as pc
 
 from icestake.errors import noted_in
 from icestake.files import STARTING_FILE
-from icestake.record.accounting import ACKS, unaccounted
+from icestake.record.accounting import ACKS, traces_in, unaccounted
 from icestake.record.folders import refuse_other_runs
 from icestake.record.machines import current_folders, read_machines
 from icestake.record.namesakes import keys_granted_twice, name_apart
@@ -52,6 +52,7 @@ def gather(runs: Sequence[Path]) -> Gathered:
         acks = record.table("acks")
         ran_s = max(record.last_t_s or 0.0, read_machines(runs, scenario.stakes, scenario.duration_s).ran_s)
     spans = cache(partial(_recorded_spans, [] if in_record else runs))
+    traces = traces_in(runs)
     holdings = read_holdings(runs, scenario.stakes.ids, damage, acks, spans)
     collected = read_collected(runs, damage)
     logged = not_in(holdings.only_logged, collected)
@@ -67,7 +68,7 @@ def gather(runs: Sequence[Path]) -> Gathered:
         notes.append(f"{len(logged):,} more rows, of source log, are readings that are now in the hosts' logs alone.")
     if strangers := pc.count_distinct(holdings.strangers["stake"]).as_py():
         notes.append(f"{strangers:,} disks are of stakes that {runs[0]}/scenario lacks; they go by their addresses.")
-    doubts = unaccounted(holdings, len(scenario.stakes), not in_record)
+    doubts = unaccounted(holdings, traces, scenario, not in_record)
     if damage or holdings.problems:
         doubts.append("the files named above cannot be read whole")
     unheld = not_in(acks, pa.concat_tables([on_disks, collected, logged]))

@@ -56,6 +56,8 @@ class Sign(IntEnum):
     RETIRED = 3  # a host that it has given up
     ENDED = 4
     HEARD = 5  # a host that it deals with, and the life in which it has heard that one
+    KNOWN = 6  # its host has been in touch with most machines, and with another rack
+    RECORDED = 7  # an earlier life, and how far the record had that one which is now wholly in its host's logs
 
 
 def sign(kind: Sign, t_s: float, subject: int = 0, value: float = 0.0) -> Ack:

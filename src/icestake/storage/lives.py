@@ -1,13 +1,16 @@
-"""What a log's signs say of the life that wrote it, and when two lost lives may have taken readings with them.
+"""What a log's signs say of the life that wrote it, and when lost disks may have taken readings with them.
 
-A host acknowledges a reading once another machine has it. So that reading can be lost only with two machines, and only
-if neither had passed it on: both must have been unheard at one time, and have lost their disks before they returned.
+There is one rule. Each moment of a host, from the first trace of it until its retirement or the run's end, is either
+shown by a disk of its own that is here, or lies in a silence. A host acknowledges a reading once another machine has
+it. So readings may be missing only where the silences of two machines overlap, unless both their records are here.
+Before its first trace, a host acknowledges nothing and its copies count for nothing.
 """
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from itertools import groupby
 from typing import NamedTuple
 
 from icestake.storage.ack_log import Ack, Sign
@@ -20,18 +23,21 @@ class LoggedLife:
     first_s: float = math.inf
     last_s: float = -math.inf
     signed_bytes: int = 0  # where its last sign ends. Logs up to release 0.9.0 have none
-    is_home: bool = False  # that sign is in a copy beside its host's own disks
+    is_home: bool = False  # that sign is beside its host's own disks, and no later life has used those
     reported_s: float = -math.inf  # its own folder has a report that goes this far
     machine: int = 0
     has_ended: bool = False
     follows: dict[int, int] = field(default_factory=dict)  # the life whose log it found on its disk, and that size
     retired_s: dict[int, float] = field(default_factory=dict)  # when it last learnt that each host was retired
     heard_s: dict[Name, float] = field(default_factory=dict)  # when it first heard other lives
+    recorded_s: dict[int, float] = field(default_factory=dict)  # how far it has logged earlier lives' records again
 
-    def take(self, end: int, entry: Ack, is_home: bool) -> None:
+    def take(self, end: int, entry: Ack) -> None:
         subject, kind, value = entry.reading[:3]
+        if kind == Sign.KNOWN:  # which has no time
+            return
         self.first_s, self.last_s = min(self.first_s, entry.t_s), max(self.last_s, entry.t_s)
-        self.signed_bytes, self.is_home = max((self.signed_bytes, self.is_home), (end, is_home))
+        self.signed_bytes = max(self.signed_bytes, end)
         match kind:
             case Sign.ALIVE:
                 self.machine, self.reported_s = subject, max(self.reported_s, value)
@@ -41,27 +47,47 @@ class LoggedLife:
                 self.retired_s[subject] = entry.t_s
             case Sign.HEARD:
                 self.heard_s[subject, int(value)] = entry.t_s
+            case Sign.RECORDED:
+                self.recorded_s[subject] = value
             case Sign.ENDED:
                 self.has_ended = True
+
+
+class Trace(NamedTuple):
+    """Of a life, outside its own log."""
+
+    ran_s: float = math.inf  # when it is first known to have run
+    signed_s: float = -math.inf  # it told another host of a sign on its disk with this `reported_s`
+
+    def __or__(self, other: "Trace") -> "Trace":
+        return Trace(min(self.ran_s, other.ran_s), max(self.signed_s, other.signed_s))
+
+
+class Evidence(NamedTuple):
+    lives: Mapping[Name, LoggedLife]
+    traces: Mapping[Name, Trace]  # in the hosts' reports
+    recorded_s: Mapping[Name, float]  # how far a whole record has each life
+    end_s: float  # of the run
 
 
 class _Silence(NamedTuple):
     start_s: float
     end_s: float
     host: int
-    machine: int
+    machine: int | None
+    is_recorded: bool  # so only the copies that it kept for others are unaccounted for
 
 
-def lost_together(lives: Mapping[Name, LoggedLife], reported_s: Mapping[Name, float]) -> list[int]:
-    """The hosts that may have had each other's only copies. `reported_s` is how far a whole folder has each life."""
-    is_one_machine = len({life.machine for life in lives.values() if life.signed_bytes}) == 1
+def lost_together(evidence: Evidence) -> list[int]:
+    """The hosts that may have had each other's only copies."""
+    is_one_machine = len({life.machine for life in evidence.lives.values() if life.signed_bytes}) == 1
     hosts, lasting = set[int](), list[_Silence]()
-    for silence in sorted(_silences(lives, reported_s)):
+    for silence in sorted(_silences(evidence), key=lambda each: each.start_s):
         lasting = [each for each in lasting if each.end_s > silence.start_s]
-        if others := {each.host for each in lasting if is_one_machine or each.machine != silence.machine} - {
-            silence.host
-        }:
-            hosts |= others | {silence.host}
+        for other in lasting:
+            are_apart = is_one_machine or other.machine is None or other.machine != silence.machine
+            if are_apart and other.host != silence.host and not (other.is_recorded and silence.is_recorded):
+                hosts |= {other.host, silence.host}
         lasting.append(silence)
     return sorted(hosts)
 
@@ -77,27 +103,36 @@ def wholly_logged(lives: Mapping[Name, LoggedLife]) -> list[int]:
     return sorted({host for (host, _), life in lives.items() if life.size} - short)
 
 
-def _silences(lives: Mapping[Name, LoggedLife], reported_s: Mapping[Name, float]) -> Iterator[_Silence]:
-    """From the last sign of each life whose own folder and disk are not here, until its host was back or retired."""
-    of_host, retired_s = defaultdict[int, list[tuple[int, LoggedLife]]](list), defaultdict[int, list[float]](list)
-    for (host, number), life in sorted(lives.items()):
-        if life.signed_bytes:
-            of_host[host].append((number, life))
-        for other, t_s in life.retired_s.items():
-            retired_s[other].append(t_s)
-    heard_s = dict(sorted((each for life in lives.values() for each in life.heard_s.items()), reverse=True))
-    for host, number in heard_s.keys() - lives.keys() - reported_s.keys():  # lost with every copy of its log
-        following = next((life for other, life in of_host[host] if other > number), None)
-        if following and not following.follows and following.first_s > heard_s[host, number]:
-            yield _Silence(heard_s[host, number], following.first_s, host, following.machine)
-    for host, own in of_host.items():
-        for place, (number, life) in enumerate(own):
-            later = [each for _, each in own[place + 1 :]]
-            has_folder = (host, number) in reported_s and reported_s[host, number] >= life.reported_s
-            is_followed = any(each.follows.get(number, 0) >= life.signed_bytes for each in later)
-            has_disk = is_followed if later else life.is_home  # a later life may have been given the log back
-            is_last = life.has_ended and not later  # otherwise unknown lives may have come between
-            if not (is_last or has_folder or has_disk):
-                ends_s = *(each.first_s for each in later), *(t_s for t_s in retired_s[host] if t_s > life.last_s)
-                if (end_s := min(ends_s, default=math.inf)) > life.last_s:
-                    yield _Silence(life.last_s, end_s, host, life.machine)
+def _silences(evidence: Evidence) -> Iterator[_Silence]:
+    """From the last that is known of each life which no disk shows, until its host was back or retired."""
+    lives, retired_s = evidence.lives, defaultdict[int, list[float]](list)
+    traces = defaultdict(Trace, evidence.traces)
+    for life in lives.values():
+        for host, t_s in life.retired_s.items():
+            retired_s[host].append(t_s)
+        for name, t_s in life.heard_s.items():
+            traces[name] |= Trace(t_s)
+    for host, names in groupby(sorted(lives.keys() | traces.keys(), reverse=True), key=lambda name: name[0]):
+        later: list[LoggedLife] = []  # that have signs, the next one last
+        for name in names:
+            life, trace = lives.get(name, LoggedLife()), traces[name]
+            if not _is_shown(evidence, name, later):
+                start_s = life.last_s if life.signed_bytes else trace.ran_s
+                ends_s = *(each.first_s for each in later), *(t_s for t_s in retired_s[host] if t_s > start_s)
+                machine = next((each.machine for each in (life, *later[-1:]) if each.signed_bytes), None)
+                records_s = evidence.recorded_s.get(name), *(each.recorded_s.get(name[1]) for each in later)
+                is_recorded = any(t_s is not None and t_s >= max(life.reported_s, trace.signed_s) for t_s in records_s)
+                if (end_s := min(ends_s, default=math.inf)) > start_s:
+                    yield _Silence(start_s, end_s, host, machine, is_recorded)
+            if life.signed_bytes:
+                later.append(life)
+
+
+def _is_shown(evidence: Evidence, name: Name, later: Sequence[LoggedLife]) -> bool:
+    """Whether a disk that is here held this life's log to its end, and so the copies that it kept."""
+    if (life := evidence.lives.get(name)) is None:  # it may have been stopped before it wrote anything
+        return name not in evidence.traces and bool(later and later[-1].follows)
+    if life.reported_s < evidence.traces.get(name, Trace()).signed_s:
+        return False
+    is_followed = any(each.follows.get(name[1], 0) >= life.signed_bytes for each in later)
+    return not life.signed_bytes or life.is_home or is_followed or (life.has_ended and life.last_s >= evidence.end_s)

@@ -4,6 +4,7 @@ import math
 import sys
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
 from typing import NamedTuple
@@ -44,6 +45,7 @@ def read_logs(
     copies: dict[tuple[int, int], list[Path]] = defaultdict(list)
     for path in files:
         copies[ack_log.name_of(path)].append(path)
+    newest = {(path.parent, host): life for (host, life), paths in sorted(copies.items()) for path in paths}
     holed: list[tuple[tuple[int, int], list[range], list[str]]] = []
     made_up: dict[Name, list[tuple[int, Span]]] = defaultdict(list)  # gaps, by the life that logged them again
     for (host, life), paths in copies.items():
@@ -56,13 +58,16 @@ def read_logs(
         if flaws:
             holed.append(((host, life), _holes(entries), flaws))
         lives[host, life] = LoggedLife(max(entries, default=0))
+        untouched = [path for path in at_home if newest[path.parent, host] == life]  # else it may have been given back
         for place, (end, ack) in enumerate(entries.items()):
             if gap := ack_log.gap_made_up(ack):
                 made_up[host, gap[0]].append((life, gap[1:]))
             elif ack_log.is_note(ack):
-                lives[host, life].take(end, ack, place < home_count)
+                lives[host, life].take(end, ack)
             else:
                 yield Logged(host, place < home_count, ack)
+        if end := lives[host, life].signed_bytes:
+            lives[host, life].is_home = any(_has_entry(path, end, entries[end]) for path in untouched)
     lacking = set[Name]()  # these may have lost what they logged again, which has no rows
     for name, holes, flaws in sorted(holed, key=lambda each: each[0], reverse=True):
         covered = [gap for life, gap in made_up[name] if (name[0], life) not in lacking]
@@ -72,6 +77,15 @@ def read_logs(
             is_recorded = _covers(covered + spans().get(name, []), holes)
             if not (is_recorded or _is_accounted_for(own, name[1], recorded(name[0]))):
                 problems += flaws  # no other copy, later entry or row makes up for them
+
+
+def _has_entry(path: Path, end: int, entry: Ack) -> bool:
+    """It is read again, since a running host's own log may have been read before the copies had grown."""
+    wanted = ack_log.encode(entry)
+    with suppress(OSError), path.open("rb") as file:
+        file.seek(end - len(wanted))
+        return file.read(len(wanted)) == wanted
+    return False
 
 
 def _covers(spans: list[Span], holes: Iterable[range]) -> bool:

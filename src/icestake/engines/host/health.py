@@ -47,6 +47,7 @@ class Health:
         self.address = share.hosts[share.index] if share.hosts else None
         self.generation = 0  # of the roster's change that gave this machine its place
         self.life = 0  # as its log is named, if it has one
+        self.heard: Sequence[tuple[int, int, float]] = ()  # other hosts' lives, and how far their signs went
         self.saved_s = -math.inf  # how far the report on the disk goes
 
     def start(self, wait_s: float) -> None:
@@ -85,6 +86,7 @@ class Health:
                 "generation": self.generation,
                 "short_of_copies": self.is_short_of_keepers,
                 "lacks_readings": self.lacks_readings,
+                "heard": self.heard,
             }
         self._background.begin(partial(self._write, report, [pid for usage in usages for pid in usage.pids]))
 

@@ -242,7 +242,8 @@ class Supervisor:
                 silent_hosts = self.exchange.silent_hosts()
                 for emulator, heard in zip(self._emulators, self.exchange.collect(), strict=True):
                     emulator.order("step", *due, heard, silent_hosts)
-                if self.health.lacks_readings and self.acks.is_refilled:
+                has_met_more = len(self.acks.heard) > len(self.health.heard)
+                if has_met_more or (self.health.lacks_readings and self.acks.is_refilled):
                     report_s = min(report_s, now_s + _LOOK_EVERY_S)
                 if (now_s := time.monotonic()) >= report_s:
                     report_s = now_s + _REPORT_EVERY_S
@@ -300,6 +301,7 @@ class Supervisor:
 
     def _write_health(self) -> None:
         self.health.counts["acks_held_back"] = self.acks.held_back
+        self.health.heard = self.acks.heard
         self.health.lacks_readings &= not (self.acks.is_refilled or self._first_step >= self._share.steps)
         self.health.is_short_of_keepers = self.acks.is_short_of_keepers and not self._pace.is_over
         if self._network and not self._network.is_fenced:

@@ -114,6 +114,17 @@ def test_what_was_released_comes_back_to_each_lost_machine_in_turn(world):
     assert sum(map(len, released.values())) > 400
 
 
+@pytest.mark.parametrize("unknown", [2, buddies(2)[0]])
+def test_nothing_is_released_by_a_host_that_is_not_yet_known_or_on_its_word(world, unknown):
+    world.machines[unknown].mirror.is_known = False
+    world.machines[2].mirror.add(acks := some_acks(2, 0, 100))
+    world.run(20)
+    assert not world.machines[2].released
+    world.machines[unknown].mirror.is_known = True
+    world.run(20)
+    assert world.machines[2].released == acks
+
+
 def test_dead_buddies_are_replaced_by_a_machine_further_off(world):
     for index in buddies(2):
         world.lose(index)

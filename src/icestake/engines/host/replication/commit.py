@@ -22,6 +22,7 @@ from icestake.engines.host.replication.stores import StakeDisks, scan_record
 from icestake.engines.host.share import Share
 from icestake.engines.host.transport.network import Network
 from icestake.files import listed
+from icestake.record.accounting import recorded_lives
 from icestake.record.reader import Record
 from icestake.record.torn import torn_lists
 from icestake.record.writer import SAME_ROWS, RecordWriter, name_of
@@ -63,6 +64,7 @@ class Acknowledgements:
         self._rows = sum(map(len, earlier.batches("acks")))
         torn = torn_lists(share.out)  # it was restored from a copy made while it ran
         self._saved = load_releases(share.out)
+        self._recorded_s = recorded_lives(share.out) if network else {}  # until they are in the logs
         if was_damaged or torn or self._rows < self._saved.rows:
             self._saved = Releases({}, {}, 0)
             (share.out / RELEASED_FILE).unlink(missing_ok=True)
@@ -178,6 +180,16 @@ class Acknowledgements:
             self._submitted[reading] = span = None
         return reading in self._submitted and not span
 
+    @property
+    def heard(self) -> list[tuple[int, int, float]]:
+        """Other hosts' lives, and how far each has said that its signs go."""
+        return [(*name, signed_s) for name, signed_s in self._pulse.signed_s.items()] if self._pulse else []
+
+    def await_others(self, is_in_touch: Callable[[], bool]) -> None:
+        """As `Pulse.await_others`."""
+        if self._pulse:
+            self._pulse.await_others(is_in_touch)
+
     def beat(self, reported_s: float) -> None:
         """Takes how far the report in the host's folder goes."""
         if self._pulse and self._catch_up:
@@ -200,6 +212,8 @@ class Acknowledgements:
             if self._reconciliation.is_done:
                 self._mirror.add(self._notes)
                 self._notes = []
+                if self._recorded_s and self._pulse and self._pulse.note_logged(self._recorded_s):
+                    self._recorded_s = {}
                 if self._mirror.bytes_of(self._network.retired) != self._inherited_bytes:
                     self._reconciliation = self._reconcile()
             self._mirror.work()

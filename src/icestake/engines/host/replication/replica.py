@@ -102,6 +102,7 @@ class Mirror:
         self.on_copy: Callable[[Sequence[Ack]], None] = lambda _: None  # gets all that other machines give it
         self.on_loss: Callable[[], None] = lambda: None  # when no other machine has filled a gap in this host's logs
         self.heirs_of: Callable[[int], set[int]] = lambda _: set()  # who else needs a lost host's logs
+        self.is_known = True  # to the other hosts. Until then it releases nothing, and vouches for no copy
         self._network, self._folder, self._release, self._restore = network, folder, release, restore
         self._keepers: dict[int, Keepers] = {}  # of this host's logs, and of those of each host that is not heard
         self._searches: dict[int, _Search] = {}  # by the same hosts, while a usual keeper fails
@@ -165,6 +166,16 @@ class Mirror:
         search = self._searches.get(self._network.index)
         return bool(search and search.short_s is not None and self._clock() - search.short_s >= self._silent_s)
 
+    @property
+    def earlier_bytes(self) -> int:
+        """Of the logs of this host's earlier lives."""
+        return self.bytes_of({self._own.host}) - self._own.size
+
+    def has_logged(self, entry: Ack) -> bool:
+        """In any life of this host."""
+        own = (held for held in self._logs.values() if held.host == self._own.host)
+        return any(ack_log.encode(entry) in entries for held in own for entries in _lots(held))
+
     def add(self, acks: Sequence[Ack]) -> Span:
         """Returns their place in this life's log."""
         start = self._own.size
@@ -211,7 +222,7 @@ class Mirror:
             for host, name in [owed for owed in self._owed_replies if not self._is_mending(owed[1])]:
                 self._owed_replies.remove((host, name))
                 self._logs[name].sync()
-                self._network.send(host, Kind.HAVE, _holding(self._logs[name]))
+                self._network.send(host, Kind.HAVE, _holding(self._logs[name], self.is_known))
         except OSError as error:
             self._fail(error)
         self._release_what_is_kept()
@@ -310,10 +321,7 @@ class Mirror:
         """Reads the logs over and over, a little in each step, so that damage is met while another copy is sound."""
         while True:
             for held in list(self._logs.values()):
-                start = 0
-                while start < held.size:
-                    entries = held.read(start, _LOOK_BYTES)
-                    start = start + len(entries) if entries else held.gap_end(start) or held.size
+                for _ in _lots(held):
                     yield
             yield
 
@@ -359,7 +367,7 @@ class Mirror:
     def _release_what_is_kept(self) -> None:
         buddies = self._settled_keepers(self._network.index)
         self._trusted = buddies if self._keepers_of(self._network.index).are_enough(buddies, self._may_answer) else []
-        if not buddies:
+        if not (buddies and self.is_known):
             return
 
         def copies(name: Name) -> list[_Stream]:
@@ -595,9 +603,21 @@ class Mirror:
             )
 
 
-def _holding(held: AckLog) -> bytes:
-    """How far this copy of a log goes, and its gaps. If there are too many for a packet, the last ones count as one."""
-    gaps = sorted(held.gaps.items())
+def _lots(held: AckLog) -> Iterator[bytes]:
+    """Its entries, a few at a time. A gap is an empty lot."""
+    start = 0
+    while start < held.size:
+        entries = held.read(start, _LOOK_BYTES)
+        start = start + len(entries) if entries else held.gap_end(start) or held.size
+        yield entries
+
+
+def _holding(held: AckLog, may_vouch: bool) -> bytes:
+    """How far this copy of a log goes, and its gaps. If there are too many for a packet, the last ones count as one.
+
+    One that is not vouched for is called all gap, so that its sender goes on asking, and seeks no stand-in.
+    """
+    gaps = sorted(held.gaps.items()) if may_vouch else [(0, held.size)]
     if len(gaps) > _MOST_GAPS:
         gaps[_MOST_GAPS - 1 :] = [(gaps[_MOST_GAPS - 1][0], gaps[-1][1])]
     return _PLACE.pack(held.host, held.life, held.size) + b"".join(_GAP.pack(*gap) for gap in gaps)

@@ -1,0 +1,136 @@
+"""Whether `readings` can tell, from four hosts' folders, that no acknowledged reading is missing."""
+
+import json
+import shutil
+from itertools import product
+
+import pytest
+
+from icestake.record.gathering import gather
+from icestake.record.writer import RecordWriter
+from icestake.stake.ports import Reading, address
+from icestake.storage.ack_log import Ack, Sign, encode, log_files, name_of, sign
+from icestake.storage.releases import Releases, save_releases
+from icestake.world.run_folder import start_run
+from tests.engines.host.support import line
+from tests.engines.test_lost_together import keys, listed
+from tests.world.support import make
+
+ALL, RACK, OTHERS = range(4), (0, 1), (2, 3)
+LOSSES = "nothing", "record", "logs", "both"
+
+
+class Hosts:
+    """Writes the logs, reports and record that hosts do. Those that run together copy all of each other's logs."""
+
+    def __init__(self, scenario, folder):
+        self._scenario, self._runs = scenario, [folder / f"run{host}" for host in ALL]
+        self._lives, self._now_s, self._acknowledged = {}, 0, {}
+
+    def run(self, *groups):
+        self._now_s += 60
+        for group in groups:
+            for host in set(group) - self._lives.keys():
+                self._start(host)
+            for host in group:
+                self._acknowledge(host)
+                self._report(host, group)
+            self._copy(group)
+
+    def end(self, group, is_clean):
+        for host in group if is_clean else ():
+            self._log(host, sign(Sign.ENDED, self._now_s))
+        self._copy(group)
+        self._lives = {host: life for host, life in self._lives.items() if host not in group}
+
+    def lose(self, host, loss):
+        parts = {"nothing": [], "logs": ["disks"], "record": ["acks", "parts", "hosts"], "both": ["."]}[loss]
+        for part in parts:
+            shutil.rmtree(self._runs[host] / part)
+
+    def verdict(self):
+        found = gather([run for run in self._runs if run.exists()])
+        return "doubted" if found.doubts else "whole" if self._acknowledged.keys() <= listed(found) else "silently short"
+
+    def _start(self, host):
+        start_run(self._scenario, self._runs[host], {"engine": "processes", "hosts": 4, "host": host}, rejoin=True)
+        for folder in (self._runs[host] / "hosts", self._logs(host)):
+            folder.mkdir(parents=True, exist_ok=True)
+        own = [(name_of(path)[1], path.stat().st_size) for path in self._logs(host).glob(f"{host}-*")]
+        self._lives[host] = self._now_s
+        self._log(host, sign(Sign.FOLLOWS, self._now_s, *max(own, default=(0, 0))))
+        for key in keys(self._runs[host]):
+            self._log(host, self._acknowledged[key])
+
+    def _acknowledge(self, host):
+        names = {address(stake): stake for stake in self._scenario.stakes.ids[2 * host : 2 * host + 2]}
+        reading = Reading(*names, self._now_s, 40.0, f"{host} at {self._now_s}")
+        self._acknowledged[reading.key] = Ack(self._now_s, reading.a, reading)
+        self._log(host, self._acknowledged[reading.key])
+        with RecordWriter(self._runs[host], f"host{host}") as writer:
+            writer.acknowledged(self._now_s, names[reading.a], reading, names)
+        save_releases(self._runs[host], Releases({(host, self._lives[host]): 1}, {}, 0))
+
+    def _report(self, host, group):
+        life, path = self._lives[host], self._runs[host] / "hosts" / f"{host}-{self._lives[host]}.json"
+        heard = json.loads(path.read_text())["heard"] if path.exists() else []
+        for other in set(group) - {host}:
+            self._log(host, sign(Sign.HEARD, self._now_s, other, self._lives[other]))
+            heard.append((other, self._lives[other], self._now_s))
+        report = {"host": host, "hosts": 4, "life": life, "first_s": life, "last_s": self._now_s, "heard": heard}
+        path.write_text(json.dumps(report))
+        self._log(host, sign(Sign.ALIVE, self._now_s, host, self._now_s))
+
+    def _copy(self, group):
+        for path, host in product([path for host in group for path in log_files(self._logs(host))], group):
+            if not (copy := self._logs(host) / path.name).exists() or copy.stat().st_size < path.stat().st_size:
+                shutil.copy(path, copy)
+
+    def _log(self, host, entry):
+        with (self._logs(host) / f"{host}-{self._lives[host]}.acks1").open("ab") as file:
+            file.write(encode(entry))
+
+    def _logs(self, host):
+        return self._runs[host] / "disks" / "mirror"
+
+
+@pytest.fixture
+def hosts(tmp_path):
+    made = Hosts(make(tmp_path, line(8), duration_s=86_400), tmp_path)
+    made.run(ALL)
+    return made
+
+
+@pytest.mark.parametrize("loss", LOSSES)
+@pytest.mark.parametrize("back", [(), (0,), (1,), RACK])
+@pytest.mark.parametrize("was_stopped", [False, True])
+def test_a_host_that_is_lost_behind_a_cut_is_missed_unless_its_keepers_logs_are_here(hosts, was_stopped, back, loss):
+    if was_stopped:
+        hosts.end(ALL, is_clean=True)
+    hosts.run(RACK, OTHERS)
+    hosts.end(RACK, is_clean=False)
+    hosts.lose(0, "both")
+    hosts.lose(1, loss)
+    hosts.run(back + OTHERS)
+    assert hosts.verdict() == ("doubted" if loss in ("logs", "both") else "whole")
+
+
+@pytest.mark.parametrize(("loss", "verdict"), [("logs", "whole"), ("both", "doubted")])
+def test_after_all_logs_were_lost_every_record_is_needed(hosts, loss, verdict):
+    hosts.end(ALL, is_clean=False)
+    for host in ALL:
+        hosts.lose(host, "logs" if host else loss)
+    hosts.run(ALL)
+    assert hosts.verdict() == verdict
+
+
+@pytest.mark.parametrize("is_clean", [False, True])
+@pytest.mark.parametrize("loss", LOSSES)
+def test_machines_that_are_lost_in_turn_leave_no_doubt(hosts, loss, is_clean):
+    for host in ALL:
+        hosts.end(ALL, is_clean)
+        hosts.lose(host, loss)
+        hosts.run(set(ALL) - {host})
+        assert hosts.verdict() == "whole"
+        hosts.run(ALL)
+    assert hosts.verdict() == "whole"
