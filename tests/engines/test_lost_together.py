@@ -208,7 +208,7 @@ def test_a_rack_that_the_others_have_never_heard_acknowledges_nothing_until_they
         hosts = in_racks(stack, tmp_path, "aaabb")
         for index in RACK:
             hosts.start(index)
-        run = hosts.runs[3]
+        answer(run := hosts.runs[3], "s6")
         eventually(lambda: acks(run) or any(each["acks_held_back"] and each["wall_s"] > 10 for each in reports_in(run)))
         assert not acks(run)
         hosts.start(0)

@@ -50,7 +50,9 @@ class Hosts:
 
     def verdict(self):
         found = gather([run for run in self._runs if run.exists()])
-        return "doubted" if found.doubts else "whole" if self._acknowledged.keys() <= listed(found) else "silently short"
+        return (
+            "doubted" if found.doubts else "whole" if self._acknowledged.keys() <= listed(found) else "silently short"
+        )
 
     def _start(self, host):
         start_run(self._scenario, self._runs[host], {"engine": "processes", "hosts": 4, "host": host}, rejoin=True)
