@@ -134,6 +134,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Receivers on two links, and the mesh's word on a fix](receivers/receivers-on-two-links.md)
 - [Receivers that cannot be ranged](receivers/receivers-that-cannot-be-ranged.md)
 - [Silence acquitted a receiver](receivers/silence-acquitted-a-receiver.md)
+- [The default GPS error, against real stations](receivers/the-default-error-against-real-stations.md)
 - [The mesh as a witness to a fix](receivers/the-mesh-as-a-witness.md)
 - [Two of three receivers stay in doubt](receivers/two-of-three-receivers-stay-in-doubt.md)
 - [What lost fixes leave behind](receivers/scars-and-speed-after-a-gap.md)
@@ -223,16 +224,20 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Two swapped counts silenced a stake](radio/swapped-counts-silenced-a-stake.md)
 - [When a belief is worth sending](radio/censoring-rules.md)
 - [Where a real radio loses ground](radio/where-a-real-radio-loses-ground.md)
+- [With hourly rounds, turns only moved earlier](radio/turns-piled-up-in-long-rounds.md)
 
 ## Clocks
 
 - [A clock set back across a restart left the age too low](clocks/age-after-a-hidden-step.md)
 - [A clock that was 29 hours off passed for right](clocks/a-clock-that-is-whole-turns-off.md)
+- [A clock whole turns behind passed for right](clocks/the-checksum-counts-the-turns.md)
 - [A radio's queue dragged the survey's time](clocks/queued-frames-dragged-the-time.md)
+- [A step back to after the last entry went unseen](clocks/the-last-wake-is-noted.md)
 - [A waiting submission was dated by a wrong clock](clocks/submissions-dated-by-a-wrong-clock.md)
 - [A wiped stake that was a turn ahead came back late](clocks/a-wiped-stake-that-was-a-turn-ahead-came-back-late.md)
 - [A wrong clock with a lost disk](clocks/lost-disk-and-wrong-clock.md)
 - [Age between rare fixes](clocks/age-between-rare-fixes.md)
+- [Clocks that were wrong alike dated a survey for good](clocks/receivers-overrule-clocks.md)
 - [Guessed times outvoted sound clocks](clocks/guesses-outvoted-sound-clocks.md)
 - [One time that never jumps](clocks/survey-time.md)
 - [Stakes switched on early misdated the survey](clocks/switched-on-before-the-start.md)
@@ -303,10 +308,12 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [`submit` said "refused" while its host restarted](hosts/refused-while-restarting.md)
 - [A backup revives a refused submission](hosts/a-backup-revived-a-refused-submission.md)
 - [A claim counted a vote that had gone with its home's disk](hosts/a-vote-from-a-lost-disk.md)
+- [A damaged office crashed its host at the run's end](hosts/a-damaged-office-crashed-its-host.md)
 - [A damaged part of `acks/` kept a host down](hosts/a-damaged-part-keeps-a-host-down.md)
 - [A file that is unreadable at both ends keeps its host down](hosts/a-wholly-unreadable-file-keeps-a-host-down.md)
 - [A folder notes which bytes of its logs it has recorded](hosts/what-a-folder-recorded-of-its-log.md)
 - [A full `--data` disk kept acknowledgements in memory, and a stop dropped them](hosts/acknowledgements-on-a-full-data-disk.md)
+- [A full disk ended a host](hosts/a-full-disk-ended-a-host.md)
 - [A gap that filled itself released readings that no other machine had](hosts/a-gap-that-filled-itself-was-released.md)
 - [A host starts before it has read its history](hosts/starting-before-the-history-is-read.md)
 - [A host that was run again overwrote its saved disks](hosts/rerun-overwrote-the-dump.md)
@@ -320,15 +327,19 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A lone host's new crevasse was unseen from another machine](hosts/readings-out-of-reach.md)
 - [A lost machine's log was never copied again](hosts/orphaned-logs.md)
 - [A lost machine's readings could be read only at the end](hosts/lost-machines-logs-were-unread.md)
+- [A mended record was still refused](hosts/a-mended-record-was-still-refused.md)
 - [A new address emptied every `--data` disk](hosts/new-address-emptied-the-disks.md)
 - [A new address needed a restart of every host](hosts/replacing-hosts.md)
+- [A paused `collect` called living hosts unreached](hosts/a-paused-collect-called-hosts-unreached.md)
 - [A queued copy of a call outlived its refusal](hosts/a-queued-copy-outlived-its-refusal.md)
 - [A rack that was only cut off ran on beside its replacement](hosts/a-replaced-rack-that-ran-on.md)
 - [A replaced host's stakes came back overfull, and stayed closed](hosts/a-replaced-host-came-back-overfull.md)
 - [A replaced machine that was switched on again hid its replacement's alarms](hosts/a-returned-machine-hid-alarms.md)
 - [A replaced rack ran on](hosts/a-replaced-rack-ran-on.md)
 - [A requeued job started on empty disks, though RUN held every reading](hosts/logs-in-the-run-were-never-read-back.md)
+- [A restart dropped a `crs` that was added to the run's scenario](hosts/a-restart-dropped-an-added-crs.md)
 - [A restart without its disks forgot where they were](hosts/a-mistyped-data-folder.md)
+- [A restarted host revived flat stakes](hosts/flat-stakes-were-revived.md)
 - [A second stall starved some slots](hosts/a-second-stall-starved-some-slots.md)
 - [A submission that was called saved was dropped](hosts/a-saved-submission-was-dropped.md)
 - [A submission was confirmed on too few copies](hosts/submissions-on-too-few-copies.md)
@@ -490,6 +501,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [`--avoid` dropped whole files of a zip, a folder or a KMZ](routes/areas-lost-in-archives.md)
 - [`route` wrote over its own `--avoid` file](routes/route-over-its-own-input.md)
 - [A backup revived a withdrawn inspection](routes/a-backup-revived-an-inspection.md)
+- [A corrected outline was ignored](routes/a-corrected-outline-was-ignored.md)
 - [A dead network was shown as sound](routes/dead-network-shown-as-sound.md)
 - [A dead survey still gave routes, and a killed run was "usable now"](routes/routes-from-a-dead-survey.md)
 - [A lasting route skipped rounds](routes/a-lasting-route-skipped-rounds.md)
@@ -556,6 +568,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Listeners pool their silence](handhelds/listeners-pool-their-silence.md)
 - [News of a hazard stopped at stakes that were still settling](handhelds/hazards-stopped-at-busy-stakes.md)
 - [News that keeps its deadline](handhelds/news-that-keeps-its-deadline.md)
+- [Old maps that passed for new](handhelds/old-maps-that-passed-for-new.md)
 - [Stakes cannot doze under a standing handheld](handhelds/no-dozing-under-a-handheld.md)
 - [Stakes that no word knew of stood on clear ground](handhelds/stakes-that-no-word-knew-of.md)
 - [The rim's word goes inwards](handhelds/a-rims-word-goes-inwards.md)

@@ -6,6 +6,6 @@ Entry: K123
 
 **After the other end's restart.** A client was told "was not taken", though a backup of the other end could bring the reading back once the asker's disk was lost too. [No design](a-backup-revived-a-refused-submission.md) can drop it then, and a plain "try later" makes clients wait for ever on a full stake. The asker already knew when an earlier life of its peer might hold an offer. For such a key it now says "collect first; the outcome of an earlier offer is open", still with exit 3. It forgets that if it restarts itself.
 
-**After the run's end.** A client that repeated a call that had timed out got exit 2, though the reading was in `acks/`. `submit` now looks in the folder. It exits with 0 if a lone host recorded the reading, and with 75 if it is stored there but cannot be confirmed. Another host's folder may know nothing of it, so that refusal names `readings`.
+**After the run's end.** A client that repeated a call that had timed out got exit 2, though the reading was in `acks/`. `submit` now looks in the folder. It exits with 0 if a lone host recorded the reading, and with 75 if it is stored there but cannot be confirmed. Another host's folder may know nothing of it. So among several hosts it exits with 2 only if the key names another reading there, or both ends' own disks are there and lack it. The cost is that a new reading gets 75 at the other hosts.
 
 **Tests.** `test_a_refusal_says_that_the_outcome_is_open_if_an_earlier_life_of_the_other_end_may_hold_the_reading`, `tests/engines/host/test_ended.py`.

@@ -38,9 +38,9 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K117 | a restored fleet's folder | `gets_two_numbers_ahead` | |
 | K36, K121 | unnamed surveys | `another_ranging_address` | |
 | K27 | false crevasses | `1_m_from_the_old` | |
-| the rest of page-4, page-5, K123, calls-2 and K135 | rates, false lines, exit codes, a recorded claim | none | |
+| the rest of page-4, page-5, K123 and K135 | rates, false lines, exit codes, a recorded claim | none | |
 | K24 | no `lost` | `vanishes_from_a_crowd` | five together |
-| K124 | a host without its folder | `lost_its_folder_leaves_a_flat_stake`, `a_replacement_repeats_no_row` | |
+| K124 | a host without its folder | `a_replacement_repeats_no_row` | flat stakes, once `--data` is lost too |
 | K128 | a log's row under two ids | none | |
 | K122 | `plan` is too hopeful | `foresees_its_stakes_own_share` | |
 | K115 | `plan`'s batteries | `battery_depend_on_the_layout` | |
@@ -49,7 +49,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K35, K136 | unauthenticated ranging | none | |
 | K29 | a season's storm | none | |
 | K129 | copies are never pruned | `stood_in_during_a_partition` | |
-| K130 | a full disk | `full_for_five_minutes` | the temporary folder |
+| K130's rest | `run` on a full disk | none | |
 | K131 | `check`'s memory | none | |
 | outside-24 | `kept/` hides damage | `with_kept_as_without` | |
 | K43, K137 | a second head start | `budget_outlasts_the_loss_of_both` | |

@@ -1,13 +1,9 @@
 """Open bugs of many hosts."""
 
-import errno
 import math
-from contextlib import suppress
-from types import SimpleNamespace
 
 from benchmarks.cluster.run import simulation
 from benchmarks.cluster.wire import Cut
-from icestake.engines.host import disk_full
 from icestake.stake.ports import Reading
 from tests.engines.host.idempotency.test_quorum import World
 from tests.open_bugs.marks import expect_failure
@@ -39,22 +35,6 @@ def test_some_new_keys_are_granted_after_a_power_cut_that_one_host_of_twelve_doe
     told = [world.claim(f"after {number}", (0, "next")) for number in range(8)]
     expect_failure(request, "each home waits for word from every host")
     assert [True] in told
-
-
-def test_a_host_outwaits_a_disk_that_is_full_for_five_minutes(monkeypatch, request):
-    waits_s, written = [], []
-    monkeypatch.setattr(disk_full, "time", SimpleNamespace(monotonic=lambda: sum(waits_s), sleep=waits_s.append))
-
-    def write():
-        if sum(waits_s) < 300:
-            raise OSError(errno.ENOSPC, "No space left on device")
-        written.append(True)
-
-    with suppress(OSError):
-        type(disk_full.with_room)()(write)
-    assert waits_s
-    expect_failure(request, "it gives up after a minute, which ends the host")
-    assert written
 
 
 def test_hosts_that_are_cut_off_together_acknowledge_nothing_that_they_alone_hold(request):

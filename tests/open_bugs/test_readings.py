@@ -1,11 +1,7 @@
 """Open bugs that can lose a reading, or put something false in a record."""
 
-import shutil
-
 from icestake.stake.ledger.capacity import Means
 from icestake.stake.ledger.ledger import Ledger
-from tests.engines.host.support import answer, estimates, eventually, fleet, line
-from tests.engines.host.test_batteries import energy
 from tests.open_bugs.marks import expect_failure
 from tests.stake.ledger.net import Net as Ledgers
 from tests.stake.ledger.test_ledger import with_history
@@ -13,23 +9,6 @@ from tests.stake.ledger.test_refusals import outcome
 from tests.stake.net import ROUND_S
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
-from tests.world.support import write
-
-
-def test_a_host_that_has_lost_its_folder_leaves_a_flat_stake_off(tmp_path, request):
-    path = write(tmp_path, line(4), duration_s=864_000, power={"gps_mw": 1e7})
-    with fleet(tmp_path, path, 1, 300) as hosts:
-        run = hosts.runs[0]
-        answer(run, "s1")
-        eventually(lambda: any(row["wh"] >= 80 for row in energy(run, "s0")))
-        hosts.stop()
-        shutil.rmtree(run)  # its `--data` folder stays
-        hosts.start(0)
-        first_s = answer(run, "s1")["t_s"]
-        eventually(lambda: answer(run, "s1")["t_s"] > first_s + 5 * ROUND_S)
-        hosts.stop()
-    expect_failure(request, "only the record says what a battery has given")
-    assert "s0" not in estimates(run)
 
 
 def test_no_reading_is_misdated_far_from_receivers_after_all_restart_with_one_wrong_clock(tmp_path, request):

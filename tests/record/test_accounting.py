@@ -84,7 +84,7 @@ class Hosts:
         self._log(host, sign(Sign.ALIVE, self._now_s, host, self._now_s))
 
     def _copy(self, group):
-        for path, host in product([path for host in group for path in log_files(self._logs(host))], group):
+        for path, host in product([log for each in group for log in log_files(self._logs(each))], group):
             if not (copy := self._logs(host) / path.name).exists() or copy.stat().st_size < path.stat().st_size:
                 shutil.copy(path, copy)
 

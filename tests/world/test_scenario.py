@@ -157,6 +157,15 @@ def test_only_the_same_run_may_rejoin_a_folder(tmp_path):
         start_run(load_scenario(path, seed=2), out, {"start_at": 5}, rejoin=True)
 
 
+def test_a_host_that_rejoins_keeps_a_crs_that_was_added_to_its_copy(tmp_path):
+    scenario, out = make(tmp_path, STAKES), tmp_path / "run"
+    start_run(scenario, out, {}, rejoin=True)
+    copy = out / "scenario" / "scenario.toml"
+    copy.write_text('crs = "EPSG:32607"\n' + copy.read_text())
+    assert start_run(scenario, out, {}, rejoin=True).key == scenario.key
+    assert load_run_scenario(out).crs
+
+
 def test_a_host_that_rejoins_mends_a_damaged_copy_of_its_scenario(tmp_path):
     scenario, out = make(tmp_path, STAKES), tmp_path / "run"
     start_run(scenario, out, {}, rejoin=True)

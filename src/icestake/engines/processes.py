@@ -114,7 +114,7 @@ def _run(share: Share) -> None:
     if share.speedup is not None and not 0 < share.speedup < math.inf:
         raise UserError("--speedup must be a positive number")
     check_capacity(share)
-    out = share.out
+    out, with_room.is_limited = share.out, not share.hosts
     try:
         share = replace(share, scenario=start_run(share.scenario, out, _details(share), rejoin=bool(share.hosts)))
         with sole_use(out), operator_log(out), signal_check() as check_signals, ExitStack() as locks:

@@ -53,12 +53,12 @@ class Journal:
     """One part's journal, locked for as long as its writer lives."""
 
     def __init__(self, run: Path, part: str, attempt: Callable[..., Any] = operator.call) -> None:
-        """Each write that is safe to repeat goes through `attempt`. A failed sync is not."""
+        """Each write that is safe to repeat goes through `attempt`."""
         self.path, self._attempt = run / FOLDER / f"{part}.wal", attempt
         attempt(lambda: self.path.parent.mkdir(exist_ok=True))
         self._file = attempt(lambda: self.path.open("xb", buffering=0))
         fcntl.flock(self._file, fcntl.LOCK_EX)
-        self._synced = 0
+        self._synced, self._unsynced, self._has_failed = 0, bytearray(), False
         self.size = 0  # without the zeros that follow
         self._write((MAGIC + bytes([VERSION])).ljust(_SECTOR_BYTES, b"\0"))
         self._written = {table: [0] * 5 for table in SCHEMAS}  # lengths of the texts and of each array of numbers
@@ -77,7 +77,7 @@ class Journal:
             self._written[table] = [len(rows.texts), *map(len, rows.numbers())]
             self._dirty = True
         if sync and self._dirty:
-            os.fdatasync(self._file.fileno())
+            self._attempt(self._sync)
             if not self._named:
                 sync_folder(self.path.parent)
                 sync_folder(self.path.parent.parent)
@@ -93,6 +93,15 @@ class Journal:
     def _write(self, data: bytes) -> None:
         self._attempt(lambda: write_at(self._file.fileno(), data, self.size))
         self.size += len(data)
+        self._unsynced += data
+
+    def _sync(self) -> None:
+        """No later sync carries the pages of one that failed, unless they are written again."""
+        if self._has_failed:
+            write_at(self._file.fileno(), bytes(self._unsynced), self.size - len(self._unsynced))
+        self._has_failed = True
+        os.fdatasync(self._file.fileno())
+        self._unsynced, self._has_failed = bytearray(), False
 
 
 def journals(run: Path) -> list[Path]:

@@ -2,7 +2,7 @@
 
 A line is a table, a part and the time of its last row. One with no part says only how far the writer has come, and
 the line `closed` ends the list. `rows`, a part and a number count its readings or alarms. `redone` and a part say that
-a later life made up for it. Lists are not
+a later life made up for it, and `mended` that all its rows are in later parts. Lists are not
 synced, and a line follows its part, so a list may be short but never names what was not written. Whoever turns a dead
 writer's journal into parts lists those too.
 """
@@ -25,7 +25,7 @@ from icestake.record.tables import part_path
 FOLDER = "parts"
 REDONE = "acks", "alarms", "estimates"  # a later life records readings again, and renews the others
 COUNTED = "acks", "alarms"
-_CLOSED, _REDONE_LINE = "closed", "redone"
+_CLOSED, _REDONE_LINE, _MENDED = "closed", "redone", "mended"
 _COUNT = re.compile(r"rows (\w+)/(.+) (\d+)")
 
 
@@ -63,6 +63,9 @@ class PartList:
             if writer == own:
                 self._append(f"{_REDONE_LINE} {table}/{part}")
 
+    def mark_mended(self, table: str, part: str) -> None:
+        self._append(f"{_MENDED} {table}/{part}")
+
     def _append(self, line: str) -> None:
         with suppress(OSError), self.path.open("a", encoding="utf-8") as file:
             file.write(line + "\n")
@@ -74,6 +77,13 @@ class _Listed(NamedTuple):
     is_closed: bool
     lines: frozenset[str]
     run: Path  # where the list is, and so nearly always its parts
+
+    @property
+    def counts(self) -> dict[tuple[str, str], int]:
+        """Of rows, by table and part."""
+        matches = filter(None, map(_COUNT.fullmatch, self.lines))
+        counts = sorted(((each[1], each[2]), int(each[3])) for each in matches)
+        return {name: rows for name, rows in counts if "{} {}/{}".format(_MENDED, *name) not in self.lines}
 
     def is_redone(self, table: str, part: str) -> bool:
         return f"{_REDONE_LINE} {table}/{part}" in self.lines
@@ -93,14 +103,23 @@ def claims(runs: Sequence[Path], tables: Container[str]) -> list[Claim]:
     """But for the rows that a later life has made up for."""
     found = []
     for listed in _lists(runs):
-        matches = filter(None, map(_COUNT.fullmatch, listed.lines))
-        counts = dict(sorted(((each[1], each[2]), int(each[3])) for each in matches))
+        counts = listed.counts
         times_s = dict.fromkeys(counts, -math.inf) | {each[:2]: each[2] for each in sorted(listed.parts)}
         found += [
             Claim(listed.writer, table, part, counts.get((table, part), 0), last_s)
             for (table, part), last_s in times_s.items()
             if table in tables and not (table in REDONE and _REDONE_LINE in listed.lines)
         ]
+    return found
+
+
+def lost_acks(run: Path) -> list[Claim]:
+    """The parts of acks/ that are missing, and whose rows were counted."""
+    found = []
+    for listed in _lists([run]):
+        counts, times_s = listed.counts, {each[:2]: each[2] for each in sorted(listed.parts)}
+        lacking = (name for name in counts.keys() & _missing([run], listed) if name[0] == "acks")
+        found += [Claim(listed.writer, *name, counts[name], times_s[name]) for name in lacking]
     return found
 
 
@@ -186,9 +205,10 @@ def _lists(runs: Sequence[Path]) -> Iterator[_Listed]:
     for path in {path.name: path for path in paths}.values():
         text = readable_bytes(path).decode(errors="replace")
         lines = [line for line in text.rpartition("\n")[0].splitlines() if "\0" not in line]
-        parts = []
+        parts, said = [], frozenset(lines)
         for line in lines:
             with suppress(ValueError):  # the closing line, or one that a full disk cut short
                 table, part, last_s = line.split("\t")
-                parts.append((table, part, float(last_s)))
-        yield _Listed(path.stem, parts, _CLOSED in lines, frozenset(lines), path.parents[1])
+                if f"{_MENDED} {table}/{part}" not in said:
+                    parts.append((table, part, float(last_s)))
+        yield _Listed(path.stem, parts, _CLOSED in said, said, path.parents[1])

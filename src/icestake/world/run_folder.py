@@ -4,6 +4,7 @@ import filecmp
 import json
 import logging
 import os
+import tomllib
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import replace
@@ -105,7 +106,7 @@ def _mend_copy(scenario: Scenario, out: Path) -> None:
     for name, content in scenario.files.items():
         path = out / SCENARIO_FOLDER / name
         with suppress(OSError):
-            if path.read_bytes() == content:
+            if (held := path.read_bytes()) == content or (name == SCENARIO_FILE and _is_annotated(held, content)):
                 continue
         try:
             path.parent.mkdir(exist_ok=True)
@@ -113,6 +114,14 @@ def _mend_copy(scenario: Scenario, out: Path) -> None:
         except OSError as error:
             raise UserError(f"{path} is damaged, and cannot be written again: {error.strerror}") from error
         log.warning("%s was damaged or missing, and is written again", path)
+
+
+def _is_annotated(copy: bytes, original: bytes) -> bool:
+    """Whether a user has only added what the field tools need for degrees and dates."""
+    with suppress(ValueError):
+        held, given = (tomllib.loads(each.decode("utf-8-sig")) for each in (copy, original))
+        return held == {key: held[key] for key in ("crs", "start") if key in held} | given
+    return False
 
 
 def refuse_own_file(out: Path, runs: Sequence[Path], inputs: Sequence[Path] = ()) -> None:

@@ -1,5 +1,7 @@
 """The double as real processes on batteries, where it chooses when it wakes and answers."""
 
+import shutil
+
 import numpy as np
 import pytest
 
@@ -76,3 +78,22 @@ def test_a_restarted_host_goes_on_counting_and_leaves_a_flat_stake_off(tmp_path)
     for part in ("wh", "listened_s", "awake_wh", "answer_wh", "send_wh"):
         drawn = [row[part] for row in energy(run, "s1")]
         assert drawn == sorted(drawn) and drawn[-1] > before[-1][part]
+
+
+@pytest.mark.parametrize("is_lost", [True, False])
+def test_a_host_whose_folder_is_lost_or_damaged_leaves_a_flat_stake_off(tmp_path, is_lost):
+    path = write(tmp_path, line(4), duration_s=864_000, power={"gps_mw": 1e7})
+    with fleet(tmp_path, path, 1, 300) as hosts:
+        run = hosts.runs[0]
+        answer(run, "s1")
+        eventually(lambda: any(row["wh"] >= 80 for row in energy(run, "s0")))
+        hosts.stop()
+        stopped_s = Record(run).last_t_s
+        next(run.glob("energy/*.parquet")).write_bytes(b"damaged")
+        if is_lost:
+            shutil.rmtree(run)  # its `--data` folder stays
+        hosts.start(0)
+        first_s = answer(run, "s1")["t_s"]
+        eventually(lambda: answer(run, "s1")["t_s"] > first_s + 300)
+        hosts.stop()
+    assert not [row for row in estimates(run)["s0"] if is_lost or row["t_s"] > stopped_s]

@@ -2,12 +2,15 @@
 
 import errno
 import os
+import signal
+import subprocess
+import sys
 from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
 
-from icestake.engines.host import disk_full, health
+from icestake.engines.host import console, disk_full, health
 from icestake.engines.host.channel import Loop
 from icestake.engines.host.control import server
 from icestake.engines.host.recorder import Recorder
@@ -47,11 +50,57 @@ def test_a_disk_that_stays_full_is_waited_for_once(monkeypatch):
 
     monkeypatch.setattr(disk_full, "MOST_WAIT_S", 0.3)
     with_room = disk_full._Patience()
+    with_room.is_limited = True
     for _ in range(2):
         tries = []
         with pytest.raises(OSError, match="full"):
             with_room(write)
     assert len(tries) == 1
+
+
+def test_a_host_outwaits_a_disk_that_is_full_for_five_minutes_until_it_is_told_to_stop(monkeypatch):
+    waits_s, with_room = [], disk_full._Patience()
+    monkeypatch.setattr(disk_full, "time", SimpleNamespace(monotonic=lambda: sum(waits_s), sleep=waits_s.append))
+    monkeypatch.setattr(console, "with_room", with_room)
+
+    def write():
+        assert sum(waits_s) < 400
+        if sum(waits_s) > 300:
+            signal.raise_signal(signal.SIGTERM)
+        raise OSError(errno.ENOSPC, "full")
+
+    with console.signal_check(), pytest.raises(OSError, match="full"):
+        with_room(write)
+    assert sum(waits_s) > 300
+
+
+def test_rows_whose_sync_found_no_room_are_written_again(tmp_path, monkeypatch):
+    def drop_pages(fd):
+        monkeypatch.undo()
+        os.ftruncate(fd, synced)
+        raise OSError(errno.ENOSPC, "full")
+
+    with Recorder(tmp_path, "host0", 1) as record:
+        record.traffic(0, "a", 0)
+        record.commit()
+        synced = record._journal.size
+        monkeypatch.setattr(journal.os, "fdatasync", drop_pages)
+        record.traffic(1, "a", 1)
+        record.commit()
+        assert Record(tmp_path).table("traffic")["bytes"].to_pylist() == [0, 1]
+
+
+def test_the_index_of_keys_needs_no_room_in_the_temporary_folder():
+    program = """
+import resource
+from icestake.engines.host.idempotency.index import KeyIndex
+resource.setrlimit(resource.RLIMIT_FSIZE, (100_000, 100_000))
+index = KeyIndex()
+for number in range(40_000):
+    assert index.record(number, f"{number * 7919 % 40_000:0100}", ("a", "b", 40.0))
+assert len(list(index)) == 40_000 and index.get("0" * 100) == ("a", "b", 40.0)
+"""
+    subprocess.run([sys.executable, "-c", program], check=True, capture_output=True)
 
 
 def test_a_start_waits_for_room(tmp_path, monkeypatch):

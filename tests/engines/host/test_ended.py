@@ -13,12 +13,21 @@ from tests.storage.test_holdings import sqlite_disk
 from tests.world.support import make
 
 
-@pytest.mark.parametrize(("about", "codes"), [({}, [0, 75, 2, 2]), ({"hosts": 2, "host": 0}, [75, 75, 2, 2])])
-def test_a_stored_reading_is_not_called_refused(tmp_path, about, codes):
+@pytest.mark.parametrize(
+    ("about", "has_both_disks", "codes"),
+    [
+        ({}, False, [0, 75, 2, 2]),
+        ({"hosts": 2, "host": 0}, True, [75, 75, 2, 2]),
+        ({"hosts": 6, "host": 0}, False, [75, 75, 2, 75]),
+    ],
+)
+def test_a_reading_that_may_be_stored_is_not_called_refused(tmp_path, about, has_both_disks, codes):
     start_run(make(tmp_path, line(2)), run := tmp_path / "run", {"engine": "processes", **about})
     with RecordWriter(run, "host0") as writer:
         writer.ack(60.0, "s0", "recorded", "s0", "s1", 40.0)
     sqlite_disk(disk_folder(run), "s1", [Reading(address("s1"), address("s0"), 90.0, 40.0, "waiting")]).close()
+    if has_both_disks:
+        sqlite_disk(disk_folder(run), "s0", []).close()
     (run / "finished").touch()
     calls = ("recorded", "40"), ("waiting", "40"), ("recorded", "41"), ("new", "40")
     results = [CliRunner().invoke(main, ["submit", str(run), "s1", "s0", m, "--reading", key]) for key, m in calls]

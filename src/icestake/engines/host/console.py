@@ -13,6 +13,8 @@ from typing import Any
 
 from tqdm import tqdm
 
+from icestake.engines.host.disk_full import with_room
+
 LOG_FILE = "host.log"
 _MOST_ON_SCREEN = 20
 _LOGGER = logging.getLogger("icestake.engines")
@@ -93,12 +95,16 @@ def signal_check() -> Iterator[Callable[[], None]]:
             logging.getLogger(__name__).warning("stopped by %s; saving the record", signal.Signals(caught[0]).name)
             raise SystemExit(128 + caught[0])
 
+    def catch(number: int, _: object) -> None:
+        caught.append(number)
+        with_room.is_limited = True
+
     numbers = [signal.SIGINT, signal.SIGTERM]
     if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:  # as under nohup
         numbers.append(signal.SIGHUP)
     if threading.current_thread() is not threading.main_thread():
         numbers.clear()
-    before = {number: signal.signal(number, lambda number, _: caught.append(number)) for number in numbers}
+    before = {number: signal.signal(number, catch) for number in numbers}
     try:
         yield check
     finally:

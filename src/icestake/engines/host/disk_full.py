@@ -19,6 +19,7 @@ class _Patience:
 
     def __init__(self) -> None:
         self._full_since_s: float | None = None
+        self.is_limited = False  # to `MOST_WAIT_S`, as when the host has been told to stop
 
     def __call__(self, write: Callable[[], _Result]) -> _Result:
         """`write` must be safe to repeat."""
@@ -30,8 +31,8 @@ class _Patience:
                     raise
                 if (since_s := self._full_since_s) is None:
                     since_s = self._full_since_s = time.monotonic()
-                    log.warning("the run's disk is full; waiting up to %.0f s for room", MOST_WAIT_S)
-                if time.monotonic() - since_s > MOST_WAIT_S:
+                    log.warning("the run's disk is full; waiting for room")
+                if self.is_limited and time.monotonic() - since_s > MOST_WAIT_S:
                     raise
                 time.sleep(_RETRY_S)
             else:

@@ -1,12 +1,14 @@
-"""A damaged part of its own record must not keep a host down. It is set aside, and then counts as missing."""
+"""A damaged part of its own record must not keep a host down. It is set aside, and counts as missing until mended."""
 
 import errno
 import logging
+import math
 from pathlib import Path
 
 from icestake.errors import UserError
 from icestake.files import listed
 from icestake.record.journal import DAMAGED
+from icestake.record.parts import PartList, lost_acks
 from icestake.record.tables import DEFAULTS, SCHEMAS
 from icestake.storage import parquet
 
@@ -31,3 +33,23 @@ def set_aside_damaged(run: Path) -> bool:
                 log.warning("%s; it is now %s", error, path.replace(aside).name)
                 found = True
     return found
+
+
+class Mending:
+    """Counts the old readings that a life records again, until the lost parts of acks/ are made up for."""
+
+    def __init__(self, run: Path) -> None:
+        self._run, self.lost = run, lost_acks(run)
+        self._owed = sum(claim.rows for claim in self.lost)
+        self._until_s = max((claim.last_s for claim in self.lost), default=-math.inf)
+
+    def count(self, t_s: float) -> None:
+        """Takes the time of a row that the record lacked."""
+        self._owed -= t_s <= self._until_s
+
+    def settle(self) -> None:
+        """The rows that were counted must be synced, and no more of them on their way."""
+        while self.lost and self._owed <= 0:
+            writer, table, part, *_ = self.lost.pop()
+            PartList(self._run, writer).mark_mended(table, part)
+            log.info("the readings of %s/%s.parquet are all recorded again", table, part)

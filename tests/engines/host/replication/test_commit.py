@@ -16,8 +16,10 @@ from icestake.engines.host.replication.commit import RELEASED_FILE, Acknowledgem
 from icestake.engines.host.replication.restore_queue import RestoreQueue
 from icestake.engines.host.share import Share
 from icestake.engines.host.transport.packets import Kind
+from icestake.errors import UserError
 from icestake.files import STARTING_FILE
 from icestake.record.gathering import gather
+from icestake.record.parts import missing_parts
 from icestake.record.reader import Record
 from icestake.record.torn import refuse_torn
 from icestake.record.writer import RecordWriter
@@ -229,6 +231,22 @@ def test_a_host_starts_though_an_old_part_of_its_acknowledgements_is_damaged(sha
     assert sorted(Record(share.out).table("acks")["t_s"].to_pylist()) == [ack.t_s for ack in earlier]
     assert [path.read_bytes() for path in (share.out / "acks").glob(".*.damaged")] == [data]
     refuse_torn([share.out], ["acks"])
+    assert not missing_parts([share.out], ["acks"])
+
+
+def test_a_damaged_part_whose_readings_do_not_all_come_back_is_still_missed(share):
+    for number, some in enumerate((history(50), history(60)[50:]), 1):
+        with life(share, number) as (acks, confirm):
+            acks.add(some)
+            confirm()
+    for part in (share.out / "acks").glob("*.parquet"):
+        part.write_bytes(b"damaged")
+    (share.out / "mirror" / f"0-2{ack_log.SUFFIX}").unlink()
+    with life(share, 3) as (acks, confirm):
+        acks.add(history(100)[60:])
+        confirm()
+    with pytest.raises(UserError, match="the record lacks acks/"):
+        missing_parts([share.out], ["acks"])
 
 
 def test_a_record_that_is_older_than_its_note_of_what_was_released_is_made_whole(share, tmp_path):

@@ -24,6 +24,7 @@ COUNTS = ("stakes", "readings", "absent", "failed")
 _CALL = struct.Struct("<Q")
 _REPORT = struct.Struct("<Q?4Q")  # the call, whether this host has finished it, and `COUNTS`
 _SILENT_S = 5.0
+_REPEAT_S = 1.0  # a client that is running repeats its request sooner
 _MOST_CALLS = 4096
 _MOST_NAMED = 20
 
@@ -44,7 +45,9 @@ class _Call:
 
     visit: _Visit
     report: Callable[[], None] = lambda: None
-    heard_s: dict[int, float] = field(default_factory=dict)  # of the other hosts that have not finished
+    asked_s: float = 0.0  # when the client last did
+    asking_s: float = 0.0  # for how long in all. Nobody asks the other hosts while it, or this host, is paused
+    heard_s: dict[int, float] = field(default_factory=dict)  # on that scale, of the other hosts that have not finished
     others: Counter[str] = field(default_factory=Counter)
 
 
@@ -69,7 +72,10 @@ class Dispatch:
         is_new, call = not self._calls.get(number), self._calls.asked(number)
         if is_new:
             others = set(range(self._share.host_count)) - {self._share.index}
-            call.heard_s = dict.fromkeys(others, time.monotonic())
+            call.heard_s = dict.fromkeys(others, 0.0)
+        else:
+            call.asking_s += min(time.monotonic() - call.asked_s, _REPEAT_S)
+        call.asked_s = time.monotonic()
         if self._network:
             call.heard_s = {host: at_s for host, at_s in call.heard_s.items() if host not in self._network.retired}
             for host in call.heard_s:
@@ -104,7 +110,7 @@ class Dispatch:
                 self._send(emulator, "collect")
 
     def _outcome(self, call: _Call) -> Message:
-        silent = sorted(host for host, heard_s in call.heard_s.items() if time.monotonic() - heard_s > _SILENT_S)
+        silent = sorted(host for host, heard_s in call.heard_s.items() if call.asking_s - heard_s > _SILENT_S)
         if busy := (call.visit.emulators != 0) + len(call.heard_s) - len(silent):
             return {"waiting": f"{busy} of {self._share.host_count} hosts are still at it"}
         counts = call.visit.counts + call.others
@@ -129,7 +135,7 @@ class Dispatch:
     def _answered(self, host: int, body: bytes) -> None:
         number, is_finished, *counts = _REPORT.unpack(body)
         if (call := self._calls.get(number)) and host in call.heard_s:
-            call.heard_s[host] = time.monotonic()
+            call.heard_s[host] = call.asking_s
             if is_finished:
                 del call.heard_s[host]
                 call.others.update(dict(zip(COUNTS, counts, strict=True)))

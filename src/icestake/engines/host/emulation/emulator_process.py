@@ -20,6 +20,7 @@ from icestake.engines.host import channel, system
 from icestake.engines.host.channel import Channel, Loop
 from icestake.engines.host.disk_full import with_room
 from icestake.engines.host.emulation.air import Air
+from icestake.engines.host.emulation.battery_notes import BatteryNotes
 from icestake.engines.host.emulation.collection import Crew
 from icestake.engines.host.emulation.stake_handle import Row, StakeHandle
 from icestake.engines.host.emulation.turns import GLANCE_S, Turns
@@ -67,6 +68,7 @@ class EmulatorProcess:
         self._events = deque(lifecycle.events(scenario, rows))
         self.crew = Crew(share, self._name, self.warn)
         self.backhaul = Backhaul(scenario, share.out, share.ids)
+        self._battery_notes = BatteryNotes(disks, self._name, rows.tolist())
         self._visits = deque(scenario.visits)
         self._after_crew: Callable[[], None] | None = None  # the step that waits for a scenario's collection
         self._step_s = 0.0
@@ -279,7 +281,7 @@ class EmulatorProcess:
     def _serve_gateways(self, t_s: float) -> None:
         try:
             receipts = self.backhaul.receipts(t_s)
-        except UserError as error:
+        except (UserError, OSError) as error:
             self.warn(f"the gateways' parcels must wait: {error}")
             return
         for gateway, codes in receipts.items():
@@ -294,6 +296,8 @@ class EmulatorProcess:
 
     def _log_energy(self) -> None:
         for accounts in self.world.batteries.take_accounts() if self.world.batteries else ():
+            self._battery_notes.add(accounts)
+            self._battery_notes.save()
             self._record.energy(accounts, self._share.scenario.stakes.ids)
             self._record.commit()
 
@@ -301,15 +305,19 @@ class EmulatorProcess:
         if not (batteries := self.world.batteries):
             return
         batteries.log_every_s = min(batteries.log_every_s, _ACCOUNT_ROUNDS * self._round_s)
+        if not self._step_s:
+            return
         scenario, drawn = self._share.scenario, None
         try:
-            drawn = read_drawn(Record(self._share.out, scenario.stakes.ids), scenario) if self._step_s else None
+            if drawn := read_drawn(Record(self._share.out, scenario.stakes.ids), scenario):
+                self._battery_notes.add(Accounts(*(column[np.isfinite(drawn.last.t_s)] for column in drawn.last)))
         except UserError as error:
-            self.warn(f"energy/ will leave out what the radios drew before this host's restart: {error}")
-        if drawn:
-            rows = self.world.rows[np.isfinite(drawn.last.t_s[self.world.rows])]
-            batteries.resume(Accounts(*(column[rows] for column in drawn.last)), self._step_s)
-            for row in rows[np.isfinite(drawn.flat_s[rows])].tolist():
+            self.warn(f"the batteries go on from what is noted beside the disks: {error}")
+        if len((last := self._battery_notes.last).rows) and (power := scenario.hardware.power):
+            batteries.resume(last, self._step_s)
+            is_lacking = ~(drawn.last.t_s[last.rows] >= last.t_s) if drawn else np.ones(len(last.rows), bool)
+            self._record.energy(Accounts(*(column[is_lacking] for column in last)), scenario.stakes.ids)
+            for row in last.rows[last.wh >= power.battery_wh].tolist():
                 self._members[row].run_flat()
 
     def _log_visit(self, t_s: float, counts: dict[str, int]) -> None:
@@ -375,7 +383,10 @@ class EmulatorProcess:
         for member in self._members.values():
             member.settle()
         with_room(partial(dump_disks, self._share.out, self._name, [member.path for member in self._members.values()]))
-        self.backhaul.close()
+        try:
+            self.backhaul.close()
+        except (UserError, OSError) as error:
+            self.warn(f"the gateways' last parcels are not in the office: {error}")
 
 
 def serve(share: Share, number: int, disks: Path, supervisor: socket.socket, nursery: socket.socket) -> None:

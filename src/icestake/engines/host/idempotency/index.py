@@ -1,4 +1,4 @@
-"""What the keys of acknowledged submissions stand for, in a scratch database that spills to disk as it grows."""
+"""What the keys of acknowledged submissions stand for. It is in memory, at some 80 bytes a key."""
 
 import sqlite3
 from collections.abc import Iterator
@@ -13,9 +13,9 @@ def meaning(a: str, b: str, range_m: float) -> Meaning:
 
 class KeyIndex:
     def __init__(self) -> None:
-        self._db = sqlite3.connect("", isolation_level=None)
+        self._db = sqlite3.connect(":memory:", isolation_level=None)
         self._db.executescript(
-            "PRAGMA journal_mode = OFF; CREATE TABLE keys (key TEXT, a TEXT, b TEXT, range_m REAL, t_s REAL, "
+            "PRAGMA temp_store = MEMORY; CREATE TABLE keys (key TEXT, a TEXT, b TEXT, range_m REAL, t_s REAL, "
             "is_recorded INTEGER DEFAULT 0, PRIMARY KEY (key, a, b, range_m)) WITHOUT ROWID"
         )
 
@@ -40,7 +40,4 @@ class KeyIndex:
         self._db.close()
 
     def _run(self, statement: str, *values: object) -> sqlite3.Cursor:
-        try:
-            return self._db.execute(statement, values)
-        except sqlite3.OperationalError as error:
-            raise OSError(f"the temporary folder cannot hold the submitted keys: {error}") from error
+        return self._db.execute(statement, values)

@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from icestake.engines.host.idempotency.index import KeyIndex, Meaning, meaning
-from icestake.engines.host.quarantine import set_aside_damaged
+from icestake.engines.host.quarantine import Mending, set_aside_damaged
 from icestake.engines.host.recorder import Recorder
 from icestake.engines.host.replication.catch_up import CatchUp
 from icestake.engines.host.replication.pulse import Pulse
@@ -60,6 +60,7 @@ class Acknowledgements:
         self._recent: set[int] = set()  # hashes of measured readings that are in the record, and may come again
         if was_damaged := set_aside_damaged(share.out):
             earlier = Record(share.out)
+        self._mending = Mending(share.out)
         self.last_published_s = earlier.last_t_s
         self._rows = sum(map(len, earlier.batches("acks")))
         torn = torn_lists(share.out)  # it was restored from a copy made while it ran
@@ -220,6 +221,8 @@ class Acknowledgements:
         if self._catch_up:
             self._catch_up.work()
         self._commit()
+        if self._mending.lost and self._reconciliation.is_done and not (self._mirror and self._mirror.owes_earlier):
+            self._mending.settle()
         if time.monotonic() - self._saved_s >= _SAVE_EVERY_S:
             self._save_released()
         self._record.tidy()
@@ -302,6 +305,7 @@ class Acknowledgements:
             if is_news:
                 self._record.acknowledged(t_s, name_of(stake, self._share.ids), reading, self._share.ids)
                 self._is_dirty, self._rows = True, self._rows + 1
+                self._mending.count(t_s)
 
     def _reconcile(self) -> Reconciliation:
         """A row of the record needs an entry that is an acknowledgement, since a replacement records only those."""

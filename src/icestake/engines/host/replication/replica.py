@@ -171,6 +171,11 @@ class Mirror:
         """Of the logs of this host's earlier lives."""
         return self.bytes_of({self._own.host}) - self._own.size
 
+    @property
+    def owes_earlier(self) -> bool:
+        """Whether some of those are yet to be released."""
+        return any(held is not self._own for held, _ in self._unreleased())
+
     def has_logged(self, entry: Ack) -> bool:
         """In any life of this host."""
         own = (held for held in self._logs.values() if held.host == self._own.host)
