@@ -109,7 +109,7 @@ class ControlServer:
         if network:
             self._keys.remember(acks.meanings())
             acks.on_copied = self._keys.remember
-            acks.await_others(is_in_touch)
+            acks.await_others(partial(is_in_touch, -math.inf))
         self.dispatch = Dispatch(
             share, network, send, lambda: not (self.closed_because or acks.is_catching_up), lambda: acks.is_whole
         )
