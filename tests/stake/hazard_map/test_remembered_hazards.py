@@ -3,7 +3,7 @@
 import shapely
 
 from icestake.field.survey import Survey
-from tests.stake.hazard_map.test_cracks import HOUR_S, LINE, Glacier, crash, move
+from tests.stake.hazard_map.test_cracks import BANKS, HOUR_S, LINE, Glacier, crash, move
 
 
 def test_a_new_handheld_bars_a_gap_whose_district_was_wiped_while_all_other_stakes_restarted(tmp_path):
@@ -34,3 +34,8 @@ def test_a_restart_of_all_does_not_spread_a_dead_stakes_bar(tmp_path):
     before, after = glacier.clear(2, 2.95)[-1], glacier.clear(5)[-1]
     assert after.area > 0.7 * before.area > 20_000
     assert not after.intersects(shapely.Point(200, 87).buffer(20))
+
+
+def test_a_running_handheld_keeps_a_gap_whose_banks_are_wiped_before_they_have_places_again(tmp_path):
+    glacier = Glacier(tmp_path, 3.5, [move([5, 0], hour=1.5), crash(1.75, "empty", BANKS)], seed=3, columns=7)
+    assert not any(clear.intersection(LINE).length for clear in glacier.clear(1.75))

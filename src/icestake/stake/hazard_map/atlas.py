@@ -176,6 +176,12 @@ class Atlas:
                 half = Vicinity.offset(known.place, near_end) / 2
                 sheet.bar(plane, near_end + half, abs(half), is_new)
 
+    def guess(self, place: complex, radius: float) -> None:
+        """A crack may lie there."""
+        if sheet := self.sheet(self._own.edition):
+            for plane in tiles.GUESS:
+                sheet.bar(plane, place, radius, is_new=True)
+
     def send_tiles(self, now_s: float) -> None:
         self.owes, is_relay = False, self.relays
         for edition, sheet in self._sheets.items():

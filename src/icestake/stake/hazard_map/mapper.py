@@ -175,8 +175,8 @@ class Mapper:
         if is_leased:
             self._lookout.take_back_lapsed_words(now_s)
             self._lookout.doubt_own_ground(now_s)
-        for place, radius in self.spot_checks.doubted(now_s, self._own.place) if self.spot_checks else ():
-            self._lookout.bar(now_s, place, radius, is_late=True)
+        if self.spot_checks:
+            self._bar_checked_ground(now_s)
         if self._standing != self._marked and self._own.whereabouts() is not None:
             self._take_alarms(now_s)
         if self._alerts.held or self._alerts.rumour:
@@ -201,6 +201,12 @@ class Mapper:
             self._lookout.pass_on_at_once(now_s)
         self.lease.is_urgent |= was_urgent
         return self._sender.take()
+
+    def _bar_checked_ground(self, now_s: float) -> None:
+        for place, radius in self.spot_checks.doubted(now_s, self._own.place):
+            self._lookout.bar(now_s, place, radius, is_late=True)
+        for disc in self.spot_checks.torn(now_s, self._own.place):
+            self._atlas.guess(*disc)
 
     def _answer_second_call(self, now_s: float) -> bool:
         """Begins the edition's work again, if it is that time and the stake can vouch."""
@@ -398,6 +404,9 @@ class Mapper:
             self._due_s = min(self._due_s, self._cracks.due_s)
             links = len(self._vicinity.open_links)
             self._vicinity.hear_gaps(edition, body)
+            if vicinity.has_no_place(body) and (own := self._own.place) is not None:  # so it can bar none of them
+                for disc in self._vicinity.open_discs(body, own):
+                    self._atlas.guess(*disc)
             if vicinity.names_open_link(body):
                 self._rest.stir(self._own.edition, has_hazard=len(self._vicinity.open_links) > links)
         if kind == RECANT:

@@ -10,9 +10,10 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from icestake.stake.hazard_map.grid import RANGE_CELLS, Grid
+from icestake.stake.hazard_map.tears import FEWEST_TORN
 from icestake.stake.hazard_map.vicinity import NO_PLACE, PAD_M, TAG, Known, Vicinity
 from icestake.stake.model import Model
-from icestake.stake.radio.link import WILD_SIGMAS, noise_m
+from icestake.stake.radio.link import WILD_SIGMAS, LinkRange, noise_m
 from icestake.stake.radio.neighbours import Neighbours, Peer
 
 NEAREST_CELLS = 0.6 * RANGE_CELLS  # any clear ground has a stake so near
@@ -40,13 +41,14 @@ class _Misfit(NamedTuple):
 
 
 class SpotChecks:
-    """In each wake: `to_range` and `take` if a handheld is near, and then `doubted`."""
+    """In each wake: `to_range` and `take` if a handheld is near, and then `doubted` and `torn`."""
 
     def __init__(self, neighbours: Neighbours, around: Vicinity, model: Model) -> None:
         self._neighbours, self._vicinity, self._round_s = neighbours, around, model.round_s
         self._cell_m, self._noise_m2 = Grid(model).cell_m, noise_m(model) ** 2
         self._searches: dict[int, _Search] = {}  # this and the next are by tag
         self._misfits: dict[int, _Misfit] = {}
+        self._changed: dict[int, _Misfit] = {}  # those that have lately been doubted
         self._failing: list[int] = []
 
     def __bool__(self) -> bool:
@@ -82,11 +84,19 @@ class SpotChecks:
             self._vicinity.unranged.discard(tag := peer.address & TAG)
             if search := self._searches.get(tag):
                 search.range_m = range_m
-            elif link := peer.link:
-                last = self._misfits.pop(tag, None)
-                due_m = last.due_m if last else link.at(now_s)
-                if (range_m - due_m) ** 2 > WILD_SIGMAS**2 * (self._noise_m2 + link.variance_m2(now_s)):
-                    self._misfits[tag] = _Misfit(now_s, due_m, abs(range_m - due_m), last is not None)
+            elif peer.link:
+                self._compare(now_s, tag, peer.link, range_m)
+        for address, peer in self._neighbours.peers.items():  # the far end may have had such a result
+            if peer.link and peer.link.disputed and address & TAG not in self._misfits | self._changed:
+                newest = peer.readings[-1]
+                if newest.a == address and not newest.key and newest.t_s > now_s - MISFIT_ROUNDS * self._round_s:
+                    self._compare(now_s, address & TAG, peer.link, newest.range_m)
+
+    def _compare(self, now_s: float, tag: int, link: LinkRange, range_m: float) -> None:
+        last = self._misfits.pop(tag, None)
+        due_m = last.due_m if last else link.at(now_s)
+        if (range_m - due_m) ** 2 > WILD_SIGMAS**2 * (self._noise_m2 + link.variance_m2(now_s)):
+            self._misfits[tag] = _Misfit(now_s, due_m, range_m - due_m, last is not None)
 
     def doubted(self, now_s: float, own: complex | None) -> list[Disc]:
         """Each is given once."""
@@ -98,8 +108,20 @@ class SpotChecks:
             return []
         found = {tag: self._whereabouts(now_s, own, tag, search) for tag, search in self._searches.items()}
         self._searches = {tag: search for tag, search in self._searches.items() if found[tag] is None}
-        links = [(own + self._offset(tag, own) / 2, abs(self._offset(tag, own)) / 2) for tag in failing]
+        links = [self._link(tag, own) for tag in failing]
         return [disc for discs in found.values() for disc in discs or ()] + self._changed_links(own) + links
+
+    def torn(self, now_s: float, own: complex | None) -> list[Disc]:
+        """Links that have grown together, while none shrank. The stake may give up its place before it is sure."""
+        since_s = now_s - MISFIT_ROUNDS * self._round_s
+        self._changed = changed = {tag: each for tag, each in self._changed.items() if each.t_s > since_s}
+        if own is None or len(changed) < FEWEST_TORN or any(each.off_m < 0 for each in changed.values()):
+            return []
+        return [self._link(tag, own) for tag in changed]
+
+    def _link(self, tag: int, own: complex) -> Disc:
+        half = self._offset(tag, own) / 2
+        return own + half, abs(half)
 
     def _whereabouts(self, now_s: float, own: complex, tag: int, search: _Search) -> list[Disc] | None:
         """None while that is open. Its old place is barred anyway, and nearer stakes answer for ground further off."""
@@ -125,10 +147,10 @@ class SpotChecks:
         misfits, discs = self._misfits, []
         if sum(1 + each.is_repeated for each in misfits.values()) < 2:
             return []
-        self._misfits = {}
+        self._misfits, self._changed = {}, self._changed | misfits
         for tag, misfit in misfits.items():
             offset = self._offset(tag, own)
-            radius = min((misfit.off_m + PAD_M) / self._cell_m, NEAREST_CELLS)
+            radius = min((abs(misfit.off_m) + PAD_M) / self._cell_m, NEAREST_CELLS)
             discs += [(own + offset * (len(misfits) == 1), radius), (own + offset / 2, 0.0)]
         return discs
 

@@ -211,6 +211,14 @@ class Vicinity:
             elif tag in self.known and sender in self.known:
                 self.open_links[link] = edition
 
+    def open_discs(self, body: bytes, own: complex) -> list[tuple[complex, float]]:
+        """Round each open link that follows a word, by the last places of its ends."""
+        ends = [
+            self.known.get(tag) for tag in (tag_in(body), *(far for far, closed in gaps_in(body).items() if closed))
+        ]
+        near, *others = (self.offset(each.place, own) if each and each.place is not None else None for each in ends)
+        return [(own + (near + far) / 2, abs(near - far) / 2) for far in others if near is not None and far is not None]
+
     def triangle(self, link: tuple[int, int], own: complex) -> tuple[complex, float] | None:
         """The middle of the triangle that this stake makes with a link, and its distance. None if it makes none."""
         places = [known.place for tag in link if (known := self.known.get(tag)) and known.place is not None]
