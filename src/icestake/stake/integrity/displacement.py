@@ -462,6 +462,11 @@ class DisplacementMonitor:
         least_m = min(map(abs, changes_m)) * (len(changes_m) > 1)
         return self._verdict(WARNING_HOPS, least_m=least_m) if is_rim else None
 
+    @property
+    def _may_be_at_rim(self) -> bool:
+        """Whether the links that hold may all be to stakes that were moved along. The vote on that takes a while."""
+        return bool(self._broken_m.keys() - self._excused) and self._neighbours.round <= self._broke + RIM_ROUNDS
+
     def _withhold_links(self, restarted_s: float) -> None:
         """A link without a range in the table passes on no belief, baseline or pose.
 
@@ -478,6 +483,7 @@ class DisplacementMonitor:
         self._frame.doubt_links(withheld)
         fresh = len(linked) - len(withheld)
         footed = fresh >= min(max(FOOTHOLDS, 2 * len(self._broken_m)), len(linked))
+        footed &= not self._may_be_at_rim
         if not footed:
             withheld = linked
         elif neighbours.round > WARY_ROUNDS and fresh >= FOOTHOLDS:
