@@ -24,7 +24,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K13 | restarts behind an outage | none | |
 | ice-6 | a new stake on clear ground | `as_soon_as_check_asks` | |
 | K16 | a shared offset on thin ground | `mislead_nobody_on_thin_ground` | |
-| K17 | a small shared offset | `an_offset_of_a_few_metres` | |
+| K17's rest | a small shared offset is seen late | `seen_before_the_first_map_opens` | one that is never seen |
 | K18 | a district of wrong receivers | `before_the_sound_ones_are_switched_on` | |
 | K19 | a wrong receiver among few | `only_two_receivers_misleads_nobody` | three or four |
 | K20 | few links, all wrong | `regions_hold_in_a_district_whose_few_links` | a receiver's own links |

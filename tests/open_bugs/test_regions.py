@@ -7,22 +7,18 @@ from icestake.world.builtin import Survey
 from icestake.world.scenario import load_scenario
 from tests.open_bugs.marks import expect_failure
 from tests.stake.bootstrap.test_neck import mirrored, spur_net
+from tests.stake.gnss.test_hints import with_a_small_offset
 from tests.stake.net import Net, grid
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_known_misses import block
 from tests.stake.surveys.test_stake_in_the_sim import judged
 
 
-def test_regions_hold_when_most_receivers_share_an_offset_of_a_few_metres(tmp_path, request):
-    coverage = []
-    for seed in range(1, 5):
-        plot = Plot(10, 4, lambda z: 0.5 + 0 * z, receivers=8, seed=seed)
-        fault = plot.fault("gps_error", 0, None, plot.select(np.flatnonzero(plot.gps)[:6]), offset_m=[0, 4.5])
-        scores = judged(plot.scenario(tmp_path, 45, fault=[fault]), tmp_path / str(seed)).scores
-        assert not scores.misleading.any()
-        coverage.append(scores.covered.mean(axis=1).min())
-    expect_failure(request, "so small an offset is not taken for a dispute")
-    assert min(coverage) >= 0.9
+def test_a_small_shared_offset_is_seen_before_the_first_map_opens(tmp_path, request):
+    scores = with_a_small_offset(tmp_path, seed=6).scores
+    assert scores.covered[20:].all()
+    expect_failure(request, "the first baselines are too rough to hint at it")
+    assert scores.covered.mean(axis=1).min() >= 0.9
 
 
 def test_a_moved_group_on_few_links_is_named_within_30_rounds(tmp_path, request):

@@ -17,6 +17,7 @@ from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.core.particles import Cloud, as_gaussian, new_clouds
 from icestake.stake.gnss.beacons import FIX_ERROR, PATH, Beacons
 from icestake.stake.gnss.disputes import Disputes
+from icestake.stake.gnss.hints import Hints
 from icestake.stake.gnss.kriging import fix_at
 from icestake.stake.gnss.receiver import Receiver
 from icestake.stake.gnss.station import Station
@@ -47,6 +48,7 @@ class Anchors:
         self.hand = Chirality(neighbours, self.frame, outbox)
         self.station = Station(self.beacons, model)
         self.disputes = Disputes(self.beacons, outbox, model)
+        self.hints = Hints(self.beacons, outbox, model)
         self.receiver: Receiver | None = None  # the station's, while it may be used
         outrun = min(max(model.bound_m_per_s * model.round_s / OUTRUN_M - 1.0, 0.05), 1.0)
         self.speed_m_per_s = self._least_m_per_s = outrun * model.bound_m_per_s  # a working figure for the ice here
@@ -99,10 +101,14 @@ class Anchors:
 
     def is_vouched(self, now_s: float) -> bool:
         """See `Station.is_vouched`."""
-        return self.station.is_vouched(now_s, self.baselines.to_fellows, self.disputes.is_claimed)
+        return self.station.is_vouched(
+            now_s, self.baselines.to_fellows, self.disputes.is_claimed or self.hints.is_heard
+        )
 
     def take_fixes(self, fixes: Sequence[Fix], now_s: float) -> None:
         fellows = self.baselines.to_fellows(now_s)._replace(fits_pose=self._fits_pose)
+        self.hints.review(self.receiver, self.station.others(now_s), fellows)
+        self.station.hinted_m = self.hints.seconded_m
         self.station.take_fixes(fixes, now_s, fellows)
         self.receiver = self.station.receiver
 

@@ -57,6 +57,15 @@ class Finding(NamedTuple):
     error: complex = 0j  # the likeliest error of this stake's fix, if it is wrong
 
 
+class Split(NamedTuple):
+    """The best division of the receivers into two groups of two or more, with an offset between them."""
+
+    offset_m: float = 0.0
+    explained: float = 0.0  # the chi-square that it takes away ...
+    left: float = 0.0  # ... and leaves
+    by_one: float = 0.0  # the most that the error of any one receiver would take away
+
+
 class _Fits(NamedTuple):
     """Of a figure on the fixes, with a row for each hypothesis."""
 
@@ -179,11 +188,16 @@ def _fit_mesh(tie_points: Points, variances: Floats, fixes: Points) -> tuple[flo
     return _fit(places, fixes - fixes.mean(), precision)
 
 
+def _misses(places: Points, fixes: Points) -> Floats:
+    """Of centred fixes on a centred figure: all x, and then all y."""
+    miss = fixes * np.exp(-1j * np.angle(fixes @ places.conj())) - places
+    return np.r_[miss.real, miss.imag]
+
+
 def _fit(places: Points, fixes: Points, precision: Floats) -> tuple[float, Floats, Floats]:
     """Of centred fixes on a centred figure: the chi-square, and the pull and the precision at the first."""
-    miss, own = fixes * np.exp(-1j * np.angle(fixes @ places.conj())) - places, [0, len(fixes)]
-    misses = np.r_[miss.real, miss.imag]
-    return misses @ precision @ misses, (precision @ misses)[own], precision[np.ix_(own, own)]
+    misses, own = _misses(places, fixes), [0, len(fixes)]
+    return float(misses @ precision @ misses), (precision @ misses)[own], precision[np.ix_(own, own)]
 
 
 def protection_m2(figure: Figure, fixes: Points, scale_sigma: float, awaited: int = 0) -> tuple[float, float]:
@@ -261,6 +275,26 @@ def tied_m(
     if offset_chi2[best] > least_chi2 and logs[best] > _weigh(figure, fixes, scale_sigma)[1]:
         return float(abs(offsets[best, 0] + fits.offset[best]))
     return 0.0
+
+
+def split(figure: Figure, fixes: Points, scale_sigma: float, *errors: Points) -> Split:
+    """In the hand that fits better. See `_precision` for the `errors`."""
+    count, fixes, centred = len(fixes), fixes - fixes.mean(), figure.places - figure.places.mean()
+    precision = _precision(figure._replace(places=centred), scale_sigma, *errors)
+    misses = min((_misses(centred, hand) for hand in (fixes, fixes.conj())), key=lambda each: each @ precision @ each)
+    sides = _subsets(count)[: 2 ** (count - 1) - 1]
+    shifts = np.stack([np.hstack([sides, 0 * sides]), np.hstack([0 * sides, sides])], axis=1)
+    pulls, normals = shifts @ precision @ misses, shifts @ precision @ shifts.transpose(0, 2, 1)
+    offsets = np.linalg.solve(normals + _UNHEEDED * np.eye(2), pulls[..., None])[..., 0]
+    explained, is_one = (offsets * pulls).sum(axis=1), np.isin(sides.sum(axis=1), (1, count - 1))
+    best = np.where(is_one, -1.0, explained).argmax()
+    left = misses @ precision @ misses - explained[best]
+    return Split(math.hypot(*offsets[best]), explained.item(best), float(left), float(explained[is_one].max()))
+
+
+def split_by_mesh(tie_points: Points, variances: Floats, fixes: Points) -> Split:
+    errors = tie_points[:, 1:].T / math.sqrt(PARTICLES)
+    return split(Figure(tie_points[:, 0], variances, np.zeros(len(fixes), complex)), fixes, 0.0, *errors)
 
 
 def is_fold(figure: Figure, fixes: Points, offset_m: float) -> bool:

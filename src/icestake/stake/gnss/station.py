@@ -9,7 +9,7 @@ from collections.abc import Callable, Sequence
 
 from icestake.stake.gnss.beacons import BREAK, LOOSEST_M2, Beacons
 from icestake.stake.gnss.charge import Charge
-from icestake.stake.gnss.fault_state import FIRMING_ROUNDS, SUSPECT_LINKS, FaultState
+from icestake.stake.gnss.fault_state import FIRMING_ROUNDS, SUSPECT_LINKS, TIED, FaultState
 from icestake.stake.gnss.first_map import FirstMap
 from icestake.stake.gnss.fix_gate import CONFIRMED, FixGate
 from icestake.stake.gnss.receiver import Receiver, Track
@@ -36,6 +36,7 @@ class Station:
         self.tie_m2: float | None = None  # the doubt about its links, once other GPS stakes have checked them
         self.least_tie_m = 0.0  # an error in all its links, which every baseline to it inherits
         self.tilted_m = 0.0  # see `StaleAltitude`. The figure's places lie within it, which is two deviations
+        self.hinted_m = 0.0  # see `Hints.seconded_m`. Its beacon tells of that as a dispute, which is not flooded
         self.cleared = False  # several fixes agree with each other, and with the other receivers
         self._noise_m = 0.0  # of the track that was last announced
         self._announced: Receiver | None = None
@@ -69,7 +70,7 @@ class Station:
     def look_for_misfit(self, now_s: float, fellows: Callable[[float], Fellows]) -> None:
         """In each wake, on its newest baselines: all first maps wait the longer for any delay here."""
         track, is_awaited = self._screen.current, self._beacons.may_be_more and not self.first_map.has_waited
-        self._has_misfit = is_awaited and track is not None and self._others(now_s).has_misfit(track, fellows(now_s))
+        self._has_misfit = is_awaited and track is not None and self.others(now_s).has_misfit(track, fellows(now_s))
 
     @property
     def charge(self) -> Charge | None:
@@ -123,11 +124,11 @@ class Station:
             self._is_vouched |= self._state.is_witnessed
             return self.verdict.checked
         if not self._is_vouched and self._beacons.held:
-            self._agreed_rounds = self._agreed_rounds + 1 if self._others(now_s).agree(fellows(now_s)) else 0
+            self._agreed_rounds = self._agreed_rounds + 1 if self.others(now_s).agree(fellows(now_s)) else 0
             self._is_vouched = self._beacons.are_most_checked or self._agreed_rounds > FIRMING_ROUNDS
         return self._is_vouched
 
-    def _others(self, now_s: float) -> Witnesses:
+    def others(self, now_s: float) -> Witnesses:
         return Witnesses(self._beacons, self._model, now_s, self.tilted_m)
 
     def note_links(self, links_m2: float) -> None:
@@ -175,8 +176,9 @@ class Station:
         is_new = receiver is not self._announced
         if is_new or self.verdict != SOUND or state.rounds >= self._judged + JUDGE_ROUNDS:
             self._judged = state.rounds
-            state.judge(receiver, self._others(now_s), fellows, is_new)
-        self._out_s = min(self._out_s, now_s) if self.verdict.excluded or self.verdict.disputed else math.inf
+            state.judge(receiver, self.others(now_s), fellows, is_new)
+        is_out = self.verdict.excluded or self.verdict.disputed or self.hinted_m
+        self._out_s = min(self._out_s, now_s) if is_out else math.inf
         # A stake that was moved is left out too, but its later fixes leave the track.
         persists = receiver.fixes >= CONFIRMED and receiver.fixed_s >= self._out_s - model.round_s
         self._named = persists and now_s >= self._out_s + ALARM_ROUNDS * model.round_s
@@ -192,6 +194,8 @@ class Station:
 
     def _stamp(self, receiver: Receiver, now_s: float, tie_m: float) -> None:
         model, verdict = self._model, self.verdict._replace(doubt_m=max(self.verdict.doubt_m, self._screen.stale_m))
+        if self.hinted_m and not (verdict.excluded or verdict.disputed):
+            verdict = Verdict.of(True, False, max(verdict.doubt_m, math.sqrt(TIED) * self.hinted_m), disputed=True)
         tick = math.floor(now_s / model.round_s)
         waited = tick - self._stamped
         hurried = waited * model.round_s * model.bound_m_per_s >= STAMP_M

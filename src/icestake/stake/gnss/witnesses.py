@@ -1,6 +1,7 @@
 """The other receivers as witnesses: where ranges put them, and what that says of a fix."""
 
 import math
+from collections.abc import Mapping
 from itertools import compress
 from typing import NamedTuple, Self
 
@@ -31,6 +32,11 @@ class Fellows(NamedTuple):
     figure: Figure
     patch_m2: float | None  # this stake's variance in its own patch, if it has one
     fits_pose: bool = False  # behind a neck no baseline reaches them, but the pose from them bears out this fix
+    nominal_shares: Mapping[int, float] = {}  # by slot, the part of a baseline's variance that allows for no fault
+
+    def nominal(self) -> Self:
+        (places, v, b), shares = self.figure, [1.0, *(self.nominal_shares.get(slot, 1.0) for slot in self.slots)]
+        return self._replace(figure=Figure(places, v * shares, b * shares))
 
     def among(self, beacons: list[Beacon]) -> Self:
         kept = np.isin(self.slots, [each.slot for each in beacons])
@@ -62,6 +68,20 @@ class Witnesses(NamedTuple):
         offset_m = raim.tied_m(figure, fixes, scale_sigma, is_standing, is_lone)
         is_among_many = len(fixes) == MAX_BEACONS and self.model.box_radius_m >= raim.SMALL_SURVEY_M
         return 0.0 if is_among_many and raim.is_fold(figure, fixes, offset_m) else offset_m
+
+    def split(self, receiver: Receiver, fellows: Fellows) -> raim.Split:
+        return raim.split(*self._evidence(receiver, fellows))
+
+    def split_by_mesh(self) -> raim.Split:
+        """Each tie counts as one on clear links. A misfit loosens it, and would so hide itself."""
+        beacons, _, now_s, tilted_m = self
+        table, own = beacons.table, beacons.held.get(beacons.own_tag)
+        slots = [each.slot for each in (own, *beacons.trusted()) if each and 0.0 < table[each.slot, TIED] < HELD_M2]
+        if len(slots) < raim.FEW:
+            return raim.Split()
+        fixes, carried_m = zip(*(fix_at(table[slot], now_s, beacons.bound_m_per_s) for slot in slots), strict=True)
+        variances = beacons.plain_m2[slots] + CLEAR_TIE_M2 + np.square(carried_m) + (0.5 * tilted_m) ** 2
+        return raim.split_by_mesh(beacons.clouds[slots, TIE_POINT], variances, np.array(fixes))
 
     def has_misfit(self, receiver: Receiver, fellows: Fellows) -> bool:
         """Whether the baselines hint at a wrong receiver, in a way that no one faulty baseline would.

@@ -1,0 +1,37 @@
+"""Offsets that several receivers share, and that whole baselines are too vague to show."""
+
+import numpy as np
+import pytest
+
+from icestake.stake.gnss import raim
+from tests.stake.plots import Plot
+from tests.stake.surveys.test_stake_in_the_sim import judged
+
+PLACES = np.array([0, 300, 80 + 250j, 420 + 310j, -200 + 90j, 150 - 280j])
+FIGURE = raim.Figure(PLACES, np.full(6, 0.5), np.zeros(6, complex))
+
+
+def with_a_small_offset(folder, seed, rounds=45, wrong_rounds=None):
+    plot = Plot(10, 4, lambda z: 0.5 + 0 * z, receivers=8, seed=seed)
+    fault = plot.fault("gps_error", 0, wrong_rounds, plot.select(np.flatnonzero(plot.gps)[:6]), offset_m=[0, 4.5])
+    return judged(plot.scenario(folder, rounds, fault=[fault]), folder / "run")
+
+
+@pytest.mark.parametrize("seed", range(1, 5))
+def test_regions_hold_when_most_receivers_share_an_offset_of_a_few_metres(tmp_path, seed):
+    report = with_a_small_offset(tmp_path, seed)
+    assert not report.scores.misleading.any()
+    assert report.scores.covered.mean(axis=1).min() >= 0.9
+    assert "gps" in report.run.record.table("alarms")["kind"].to_pylist()
+
+
+@pytest.mark.parametrize("hand", [np.asarray, np.conj])
+def test_a_split_finds_the_offset_between_two_groups_in_either_hand(hand):
+    split = raim.split(FIGURE, hand(PLACES + 5j * (np.arange(6) < 3)) * np.exp(2j) + 1000, 1e-3)
+    assert split.offset_m == pytest.approx(5, abs=0.1)
+    assert split.left < 0.1 and split.explained > split.by_one
+
+
+def test_one_wrong_receiver_explains_its_misfit_better_than_any_split():
+    split = raim.split(FIGURE, PLACES + 6 * (np.arange(6) == 2), 1e-3)
+    assert split.by_one > 1.2 * split.explained
