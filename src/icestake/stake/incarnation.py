@@ -209,7 +209,7 @@ class Incarnation:
             anchors.take_fixes(fixes, now_s)
             self._framer.has_gps = True
             self._alarms.set(self._address, "gps", self._receiver_alarm.update())
-            self._alarms.set(self._address, "speed", anchors.station.speedometer.alarm)
+            self._alarms.set(self._address, "speed", anchors.station.outruns_bound)
         neighbours.note_silence(now_s)
         self._heard = is_live and (bool(fixes) or any(each.sender in neighbours.peers for each in self._messages))
         if self._mapper.lease.is_held(now_s):

@@ -35,6 +35,17 @@ def test_a_storm_on_ice_that_outruns_its_bound_leaves_stakes_in_their_regions(tm
     assert {row["about"] for row in alarms if row["kind"] == "speed"} == set(plot.ids[plot.gps])
 
 
+def test_a_receiver_that_drifts_and_is_left_out_raises_nobodys_bound(tmp_path):
+    plot = Plot(5, 4, lambda z: 0.5 + 0 * z, receivers=6)
+    corner = plot.select([0])
+    faults = [plot.fault("gps_error", 30 + 10 * step, 10, corner, offset_m=[0, step + 1.0]) for step in range(9)]
+    report = judged(
+        plot.scenario(tmp_path, 150, fault=[*faults, plot.fault("crash", 120, None, corner)]), tmp_path / "r"
+    )
+    rows = report.run.record.table("estimates").to_pylist()
+    assert max(row["growth_m_per_s"] for row in rows if row["t_s"] > 140 * 60) <= 2 * MODEL.bound_m_per_s
+
+
 def test_the_bound_is_raised_for_a_surge_beyond_it_and_comes_back():
     raised, alarm = findings(20j * np.clip(DAYS - 1, 0, 0.5))
     surging = (DAYS > 1.25) & (DAYS < 1.5)

@@ -225,6 +225,13 @@ class Beacons:
         """See `Speedometer.raised_m_per_s`."""
         return track.speed_sigma if track.speed_sigma > RAISED * self._model.bound_m_per_s else 0.0
 
+    def _review_bound(self) -> None:
+        """A fix that drifts looks fast too. So one that is left out raises nothing, nor does a silent one alone."""
+        believed = {each: each.last for each in self.held.values() if each.last and not each.verdict.excluded}
+        raised = {each: bound for each, track in believed.items() if (bound := self.raised_by(track))}
+        is_borne_out = len(raised) > 1 or not all(each.overdue for each in raised)
+        self.bound_m_per_s = max(raised.values()) if is_borne_out else self._model.bound_m_per_s
+
     def live(self) -> list[Beacon]:
         """The GPS stakes that have not fallen silent while others are heard."""
         return [each for each in self.held.values() if not each.overdue]
@@ -355,8 +362,7 @@ class Beacons:
                 verdict = self._sequel(beacon, verdict, jump_m, noise_m)
         beacon.last, beacon.verdict, beacon.overdue, self.changed = track, verdict, False, True
         if self.raised_by(track) or self.bound_m_per_s > model.bound_m_per_s:
-            raised = [self.raised_by(each.last) for each in self.held.values() if each.last]
-            self.bound_m_per_s = max(model.bound_m_per_s, *raised)
+            self._review_bound()
             speed_sigma = min(speed_sigma, SPEED_PRIOR * model.bound_m_per_s)
         self.plain_m2[slot] = noise_m**2 + model.sheet.gps.bias_sigma_m**2
         noises_m = sorted([each.last.noise_m for each in self.held.values() if each.last])

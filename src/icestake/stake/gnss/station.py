@@ -111,6 +111,10 @@ class Station:
         return self._screen.faulty or self._named
 
     @property
+    def outruns_bound(self) -> bool:
+        return self.speedometer.alarm and not self.verdict.excluded
+
+    @property
     def frozen_at(self) -> complex | None:
         return self._screen.frozen_at
 
