@@ -17,7 +17,8 @@ from icestake.stake.ports import Fix
 MARGIN = 2.0  # a raised bound is this many times the measured speed, as a plan's is
 WINDOWS = 8, 12, 16, 24, 32, 48, 64, 96, 128, 192, 256  # in fixes ...
 SPACING_S = 500.0  # ... that are at least this far apart
-LIKELY, SURE = 3.5, 6.0  # deviations over the bound. The first raises it, if one deviation is less than the bound
+SURE = 6.0  # deviations over the bound, which raise it and the alarm
+LIKELY, CLEAR = 3.5, 1.25  # so many over this many bounds raise it too, if one deviation is less than the bound
 ROUGHEST = 2.5  # a line may leave so many times the variance of the fixes
 
 
@@ -74,7 +75,8 @@ class Speedometer:
         left_m2 = _squares(misses) / (2 * len(misses) - 4)
         wandered_m2 = -2.4 * math.expm1(-span_s / gps.correlation_s) * lasting_m2  # 1.2 times that between the ends
         sigma = math.sqrt(max(left_m2, gps.sigma_m**2, 1e-4) / inertia + wandered_m2 / span_s**2)
-        if (deviations := (speed - bound) / sigma) < (LIKELY if sigma < bound else SURE):
+        is_likely = sigma < bound and speed > CLEAR * bound + LIKELY * sigma
+        if (deviations := (speed - bound) / sigma) < SURE and not is_likely:
             return speed, 0.0
         scatter_m2 = max(float(np.median(np.abs(np.diff(misses)))) ** 2 / (4.0 * math.log(2.0)), gps.sigma_m**2, 1e-4)
         is_straight = left_m2 < ROUGHEST * (scatter_m2 + lasting_m2)
