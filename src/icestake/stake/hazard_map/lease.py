@@ -109,6 +109,7 @@ class Lease(Listener):
         self._most_frames = min(int(paid), _MOST_FRAMES)
         fitting = AIR_SHARE * self.period_s * radio.bandwidth_bps / (8 * self.pulse_bytes)
         self._largest_crowd = fitting if radio.collisions else math.inf
+        self._collides, self._has_appointments = radio.collisions, model.sheet.power is not None
         self._spoke_s = self._pulsed_s = self._busy_s = self._reviewed_until_s = -math.inf
         self._answering_s = ANSWERING_ROUNDS[model.sheet.power is not None] * model.round_s
         self._peak_rounds = 0
@@ -141,8 +142,8 @@ class Lease(Listener):
         self._reviewed_until_s = self._until_s
 
     def wants_ranges(self, now_s: float) -> bool:
-        """Whether the stake can spare an exchange in each round, so that a move or a gap shows at once too."""
-        is_jammed = self._neighbours.crowded and self._largest_crowd < math.inf
+        """Whether budget and air can spare an exchange in each round, so that a move or a gap shows at once too."""
+        is_jammed = self._collides and (self._neighbours.crowded or self._has_appointments)
         return self.is_held(now_s) and now_s > self._busy_s + 1.5 * self._round_s and not is_jammed
 
     def _keep_sending(self, now_s: float, count: int) -> None:
