@@ -44,7 +44,7 @@ def test_a_lone_link_is_cut_only_if_it_is_heard_after_six_failures(heard_after, 
     """A link may lose a few exchanges by chance, carry one more frame, and then die."""
     peers = [SimpleNamespace(address=each, link=SimpleNamespace(at=lambda _: 30, t_s=0)) for each in range(4)]
     for peer in peers:
-        peer.heard_s = peer.arrived_s = peer.asked_s = 0
+        peer.heard_s = peer.arrived_s = peer.asked_s = peer.awaited_s = 0
     neighbours, alarms = SimpleNamespace(peers=dict(enumerate(peers)), absent_s=HOUR_S), Mock()
     links = UnrangedLinks(neighbours, alarms, MODEL, set)
     for tries in range(1, 17):

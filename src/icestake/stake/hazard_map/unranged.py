@@ -12,7 +12,7 @@ from dataclasses import dataclass
 
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.model import Model
-from icestake.stake.radio.neighbours import Neighbours, Peer
+from icestake.stake.radio.neighbours import THIN_LULL_SHARE, Neighbours, Peer
 
 # journal/crevasses/frames-beyond-ranging.md has the sums behind these.
 SUSPECT_TRIES, COMPANY_TRIES, MOST_TRIES = 3, 6, 16  # of any link; of one among others that fail; of one that is heard
@@ -34,6 +34,8 @@ class _Failure:
     first_s: float
     handover_s: float  # a frame that arrives so shortly before a wake is read at the next
     tries: int = 0
+    excused: int = 0  # those of them that were made while this stake heard nobody
+    noted_s: float = math.inf  # when the peer had last been heard, as of the last review
     ripe_s: float = math.inf  # when it had failed often enough to be judged
     is_raised: bool = False
     is_singled_out: bool = False  # another link has answered since this one became suspect
@@ -41,6 +43,10 @@ class _Failure:
     @property
     def heard_s(self) -> float:
         return min(self.peer.heard_s, self.peer.arrived_s + self.handover_s)
+
+    @property
+    def evidence(self) -> int:
+        return self.tries - self.excused
 
     @property
     def is_heard(self) -> bool:
@@ -64,6 +70,10 @@ class UnrangedLinks:
 
     def review(self, now_s: float, asked: Sequence[Peer], answered: Sequence[Peer]) -> None:
         self.to_probe, self.doubts_own_links, self.doubts_neighbours_links = [], False, False
+        for each in self._failures.values():
+            if each.peer.awaited_s > each.noted_s + THIN_LULL_SHARE * self._neighbours.absent_s:
+                each.excused = each.tries
+            each.noted_s = each.peer.heard_s
         for place, peer in enumerate(asked):
             if peer in answered:
                 if peer not in asked[:place]:
@@ -164,8 +174,8 @@ class UnrangedLinks:
         ways = max(len(self._neighbours.peers), 1) ** max(len(heard) - 1, 0)
         share = sum(sound) / (count := sum(sound) + len(sound))
         present = share + LOSS_SIGMAS * math.sqrt(share * (1 - share) / count)
-        if ways * max(self._loss, self._least_loss, present) ** sum(each.tries for each in heard) <= CHANCE:
+        if ways * max(self._loss, self._least_loss, present) ** sum(each.evidence for each in heard) <= CHANCE:
             for each in heard:
-                if each.tries >= COMPANY_TRIES:
+                if each.evidence >= COMPANY_TRIES:
                     each.is_raised = True
                     self._alarms.set(each.peer.address, "cut", True)
