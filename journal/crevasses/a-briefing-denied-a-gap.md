@@ -12,3 +12,5 @@ With nothing found and too few readings, it says so in the words of `crevasses`.
 **Not done.** The tester's lesser faults of the page: inspections on a crevasse's card, dates, and the legend. The office's page still draws a possible gap as uncertain ground.
 
 **Test.** `test_a_briefing_names_a_gap_that_alarms_show_before_readings_do`.
+
+**Too many, afterwards.** A tester then saw up to five possible gaps round one listed gap. They were the bars of its own links, which in four sims reached 29 to 67 m past its strip. A piece that lies wholly within 0.8 radio ranges of a listed strip is no longer named (`own_links_are_no_possible_gaps`).

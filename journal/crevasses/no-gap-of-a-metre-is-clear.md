@@ -42,6 +42,6 @@ Ice that is still, flows evenly or shears evenly loses nothing. The valley's los
 
 - **Sparing stretched ice whose stakes leave no wide lane for a gap.** It kept 86 to 93% of the valley on day 30, but fired in only a quarter to a half of the windows in true fields.
 - **The gain at the window's middle,** from the cubic flow. It ranged from -0.4 to 1.3 m in a field of gaps 70 m apart. The even strain of the whole window is steadier.
-- **Barring one link for each window** left holes of up to 70 m in a field. A window with half the gain now joins if a quarter of its peers have fired.
+- **Barring one link for each window** left holes of up to 70 m in a field. A window with half the gain now joins if a quarter of its peers have fired, and narrow islands among such bars are closed.
 
 **Tests.** `tests/field/zones/test_seams.py`.

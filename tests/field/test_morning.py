@@ -166,3 +166,11 @@ def test_a_briefing_names_a_gap_that_alarms_show_before_readings_do(tmp_path):
     assert abs(gap["at"]["x"] - xy[18:30, 0].mean()) < 30 and found["ground_lost"][0]["causes"] == ["gap"]
     assert visit["cause"] == "gap" and {"S20", "S26"} <= set(visit["stakes"])
     assert [each["new"] for each in open_run(run).at("+1h").changes("1h")["possible_gaps"]] == [False]
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_the_bars_of_a_listed_gaps_own_links_are_no_possible_gaps(tmp_path, seed):
+    xy = staged.grid(9, 6, np.random.default_rng(seed), 0.2)
+    run = write(tmp_path, lambda hour: xy + np.outer((xy @ (1, 0.5) > 240) * (hour > 6), (20, 10)), 14)
+    found = open_run(run).at().changes("9h")
+    assert found["crevasses"] and found["possible_gaps"] == []

@@ -35,7 +35,8 @@ CAUSES = {
 }
 _LOSSES = KINDS | {"gap": "a possible gap", "uncertain": "uncertain ground"}
 _SLIVER_M = 5.0  # half the width of what the drift of the ice and the wander of estimates add to every border
-_BESIDE_M = 20.0  # by which the bars of a listed crevasse's own links may overlap its strip
+_BESIDE_M = 20.0  # by which the bars of a listed crevasse's own links mostly overlap its strip
+_OWN_RANGES = 0.8  # ... and the most, in radio ranges
 _SAME_LINKS = 1 / 3  # of those across a crevasse, for one of another id to be the same
 _VISIT_RANGES = 2.0  # stakes within so many radio ranges of each other are one visit
 _SHOWN, _NAMED = 8, 3
@@ -46,7 +47,7 @@ Data = dict[str, Any]
 def changes(then: Moment, now: Moment) -> Data:
     """As `icestake status --since --json` prints them. Each list is ranked."""
     before, after = then.ground(), now.ground()
-    gaps = _unlisted(after)
+    gaps = _unlisted(after, now.survey.range_m)
     return {
         "from_s": then.t_s,
         "t_s": now.t_s,
@@ -105,10 +106,11 @@ def _extent(piece: shapely.Polygon, survey: Survey) -> Data:
     return {"hectares": hectares, "at": _place(piece.representative_point(), survey)}
 
 
-def _unlisted(ground: Ground) -> list[shapely.Polygon]:
+def _unlisted(ground: Ground, range_m: float) -> list[shapely.Polygon]:
     """The pieces of ground in which links show a gap that may be there, away from every listed crevasse."""
     listed = shapely.union_all([hazard.area for hazard in ground.of_kind("crevasse")])
-    return _pieces(ground.broken.difference(listed.buffer(_BESIDE_M)))
+    own = listed.buffer(_OWN_RANGES * range_m)
+    return [piece for piece in _pieces(ground.broken.difference(listed.buffer(_BESIDE_M))) if not own.covers(piece)]
 
 
 def _possible_gaps(then: Moment, now: Moment, before: Ground, gaps: list[shapely.Polygon]) -> list[Data]:
@@ -137,7 +139,8 @@ def _causes(moment: Moment, ground: Ground) -> dict[str, np.ndarray]:
     stakes, survey = moment.stakes, moment.survey
     rows = {state: stakes.stake[moment.states == STATES.index(state)] for state in ("silent", "lost")}
     rows["lost"] = np.union1d(rows["lost"], moment.unpublished)
-    rows["gap"] = np.flatnonzero(shapely.intersects_xy(shapely.MultiPolygon(_unlisted(ground)), *moment.last_places.T))
+    gaps = shapely.MultiPolygon(_unlisted(ground, survey.range_m))
+    rows["gap"] = np.flatnonzero(shapely.intersects_xy(gaps, *moment.last_places.T))
     fill = survey.log_fills.at(moment.t_s)
     rows["full"] = np.flatnonzero(np.isfinite(fill) & (fill >= 1))
     rows["nearly_full"] = np.flatnonzero((fill >= NEARLY_FULL) & (fill < 1))

@@ -30,7 +30,7 @@ from icestake.field.past import Past
 from icestake.field.places import TIGHT_M, longest_axis_m
 from icestake.field.plan.terrain import Terrain, read_terrain
 from icestake.field.present import behind_s, is_abandoned, present_s
-from icestake.field.zones.bars import Bar, Lifts, bars_over, link_bars
+from icestake.field.zones.bars import Bar, Lifts, bars_over, link_bars, pockets
 from icestake.field.zones.broken_links import (
     cut_since_s,
     dated_by_their_ends,
@@ -102,7 +102,7 @@ class Survey:
         self._due_s = np.array([run.machines.first_s.get(host, np.inf) for host in hosts]) + GRACE_ROUNDS * self.round_s
         self._held_readings = partial(held_readings, run, self.runs)
         self._published: dict[float, Published] = {}
-        self._gone: dict[float, set[str]] = {}
+        self._gone: dict[float, dict[str, bool]] = {}
         self._stretched: dict[float, np.ndarray] = {}
         self._seams: dict[float, Seams] = {}
         setting = hashlib.sha256(repr(run.ids).encode()).digest(), self.sheet, self.round_s, self.range_m
@@ -204,10 +204,9 @@ class Survey:
         ages_s[stakes.stake] = stakes.age_s
         return Published(places_of(stakes, self.range_m), places_of(stakes, self.range_m, SEARCH_EVERY_S), ages_s)
 
-    def gone_at(self, t_s: float) -> set[str]:
-        """The ids of the stakes that had vanished."""
+    def gone_at(self, t_s: float) -> dict[str, bool]:
         if t_s not in self._gone:
-            self._gone[t_s] = {*(then := self.at(t_s)).stakes.take(then.vanished).ids}
+            self._gone[t_s] = self.at(t_s).gone
         return self._gone[t_s]
 
     def stretched_at(self, t_s: float) -> np.ndarray:
@@ -290,9 +289,22 @@ class Moment:
         return standing_alarms(self.survey.record, self.t_s)
 
     @cached_property
+    def _reported(self) -> np.ndarray:
+        return reported_lost(self.stakes, self._alarms, self.survey.round_s, self.survey.range_m)
+
+    @cached_property
+    def gone(self) -> dict[str, bool]:
+        """The ids of the stakes that have vanished, and whether each is more than overdue at an office."""
+        is_missed = self._reported | (self.survey.news is None)
+        return dict(zip(self.stakes.take(self.vanished).ids, is_missed[self.vanished].tolist(), strict=True))
+
+    def _was_gone(self, name: str, t_s: float) -> bool:
+        """As surely as it is now."""
+        return name in (then := self.survey.gone_at(t_s)) and then[name] >= self.gone[name]
+
+    @cached_property
     def vanished(self) -> np.ndarray:
-        survey = self.survey
-        reported = reported_lost(self.stakes, self._alarms, survey.round_s, survey.range_m)
+        survey, reported = self.survey, self._reported
         if survey.news:
             then_s = min(self.t_s, survey.present_s)
             return reported | (survey.news.overdue(then_s) | survey.unread(then_s))[self.stakes.stake]
@@ -451,7 +463,7 @@ class Moment:
         survey, t_s = self.survey, self.t_s
         past = {then_s: survey.places_at(then_s) for then_s in search_times(min(t_s, survey.latest_s))}
         past[t_s] = self.places
-        visits = [each.t_s for each in in_force(survey.inspections, t_s)], survey.gone_at
+        visits = [each.t_s for each in in_force(survey.inspections, t_s)], self._was_gone
         since_s = vanished_since_s(self.stakes, self.vanished, survey.links, self._alarms, t_s, survey.round_s, *visits)
         hazards = vanished_hazards(self.stakes, self.vanished, survey.links, t_s, survey.sheet, past, self._held)
         return {each.name: Bar(each.area, since_s[each.name]) for each in hazards}
@@ -493,13 +505,14 @@ class Moment:
         survey, links = self.survey, self.survey.ranging.links
         cut_s = cut_since_s(links, self._unanswered, self.stakes.names)
         torn = torn_links(survey.ranging, self.t_s, self._places_of_banks(cut_s), survey.range_m, cut_s)
-        parted = parted_links(links, self.t_s, self._trail, cut_s, survey.map_scale)
+        once_cut_s = cut_since_s(links, survey.link_alarms.raised(self.t_s), self.stakes.names)
+        parted = parted_links(links, self.t_s, self._trail, once_cut_s, survey.map_scale)
         is_adrift = np.isnan(self.places[:, 0])
         is_adrift[self.stakes.stake[self.vanished]] = False
         found = [torn, parted.take(~np.isin(parted.link, torn.link)), deserted_links(links, self.t_s, is_adrift)]
         visits = [self._trail_from(each.t_s) for each in in_force(survey.inspections, self.t_s)]
         found = [dated_by_their_ends(each, links, self.t_s) for each in found] if visits else found
-        leapt_s = leapt_since_s(links, self.t_s, visits, cut_s, survey.map_scale)
+        leapt_s = leapt_since_s(links, self.t_s, visits, once_cut_s, survey.map_scale)
         dated = [each._replace(since_s=np.maximum(each.since_s, leapt_s[each.link])) for each in found]
         bars = [
             bar for each in dated if len(each.link) for bar in link_bars(each, links, self._trail, shapely.Polygon())
@@ -567,6 +580,10 @@ class Moment:
             for count in np.unique(earlier):
                 held = reduce(shapely.difference, (each.area for each in inspected[:count]), listed)
                 bars += link_bars(suspects.take(earlier == count), links, self._trail, held, share)
+        if len(self._widened.link):
+            stakes = np.union1d(links.a[self._widened.link], links.b[self._widened.link])
+            barred = shapely.union_all([listed, *(bar.area for bar in bars)])
+            bars += bars_over(pockets(barred, self.places[stakes], survey.range_m), links, self.places)
         if survey.news:
             unread = unread_links(self._unanswered, links, self.stakes.names, t_s)
             bars += [Bar(each.area, each.since_s) for each in link_bars(*unread, self._trail, shapely.Polygon())]

@@ -60,3 +60,16 @@ def test_an_edge_that_only_slides_is_no_crevasse_where_it_meets_a_rock(seed):
 
     links = staged.readings(track, np.arange(1, 49) * DAY_S / 4, rng)
     assert not any(staged.search(track, links, day * DAY_S, rng) for day in (6, 9, 12))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_sudden_gap_of_3_m_keeps_its_width_though_its_links_were_read_in_a_burst_after_it(seed):
+    def track(t_s):
+        return XY + np.outer(3 * (t_s > 9000) * (XY[:, 0] > 247), (1, 0))
+
+    rng, minutes = np.random.default_rng(seed), np.array([5, 15, 60, 155, 160, 170, 280, 340])
+    links = staged.readings(track, 60 * minutes, rng, heard=0.5)
+    inventory = staged.inventory(links, lambda t_s: staged.places(track, t_s, np.random.default_rng(round(t_s))))
+    for minute in (200, 300, 350):
+        (found,) = inventory.at(60 * minute, with_history=False)
+        assert found.opening_m.low < 3 < found.opening_m.high and abs(found.opening_m.value - 3) < 0.5

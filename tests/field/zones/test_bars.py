@@ -221,3 +221,18 @@ def test_an_inspection_does_not_clear_a_stake_that_was_ranged_after_it_and_whose
     shutil.copytree(staged_until("backup", 4) / "estimates", run / "estimates", dirs_exist_ok=True)
     record_inspection([run], 20 * HOUR_S, 99 * HOUR_S, "Sound", shapely.box(0, 0, 500, 400))
     assert [each.name for each in grounds(run, 40)[0].hazards] == ["S49"]
+
+
+@pytest.mark.parametrize("width_m", [0, 18])
+def test_links_that_leapt_apart_stay_barred_though_their_cut_was_taken_back_without_a_reading(tmp_path, width_m):
+    run, is_east = write(tmp_path, lambda _: XY, 6, duration_s=12 * HOUR_S), XY[:, 0] > 247
+    for hour in range(7, 12):
+        xy = XY + np.outer(is_east * width_m, EAST)
+        staged.write_estimates(run, f"later{hour}", staged.estimates(xy, np.random.default_rng(6), hour * HOUR_S))
+    links = Survey([run]).links
+    with RecordWriter(run, "alarms") as writer:
+        for hour, raised in ((6.5, True), (8, False)):
+            for a, b in zip(links.a, links.b, strict=True):
+                if is_east[a] != is_east[b]:
+                    writer.alarm(hour * HOUR_S, f"S{a}", f"S{b}", "cut", raised)
+    assert round(clear_m(*grounds(run, 11), GAP + EAST * width_m / 2)) == (0 if width_m else 340)

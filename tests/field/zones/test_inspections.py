@@ -18,7 +18,7 @@ from icestake.record.writer import RecordWriter
 from icestake.world.scenario import load_scenario
 from tests.field.support import HOUR_S, clear_m, write
 from tests.field.test_commands import icestake, read
-from tests.office.surveys import gap, grid
+from tests.office.surveys import gap, grid, losing
 
 ORIGIN = np.array([425_000.0, 5_150_000.0])
 XY = staged.grid(12, 9, np.random.default_rng(1), 0.2)
@@ -259,3 +259,13 @@ def test_it_lifts_an_offices_alarms_whose_readings_have_not_come(tmp_path):
     survey.links = survey.links.take(np.array([0]))
     before, after = (each.ground().broken for each in survey.moments([2.4 * HOUR_S, 2.6 * HOUR_S]))
     assert after.area < before.area / 2
+
+
+def test_it_does_not_clear_a_stake_that_was_only_overdue_at_the_office_and_was_lost_later(tmp_path):
+    fault = {"kind": "crash", "start_s": 4.9 * HOUR_S, "select": {"ids": ["s6"]}}
+    scenario = load_scenario(grid(tmp_path, 4, 3, (0, 3, 5, 8, 11), [4], duration_s=7 * HOUR_S, fault=[fault]))
+    run_sim(scenario, tmp_path / "run", 1, make_stake=losing(lambda t_s, _: 1.5 * HOUR_S < t_s < 5 * HOUR_S))
+    office, ground = tmp_path / "run" / "office", shapely.box(*ORIGIN - 999, *ORIGIN + 999)
+    for hour, is_barred in ((4.7, True), (6.9, False)):
+        record_inspection([office], hour * HOUR_S, 9 * HOUR_S, NOTE, ground)
+        assert ("s6" in [each.name for each in Survey([office]).at(7 * HOUR_S).ground().hazards]) == is_barred

@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 import shapely
 
+from icestake.field.crevasses.jerks import Jerk, without_jerks
 from icestake.field.crevasses.opening_rate import Gape, links_on, measure
 from icestake.field.crevasses.parts import Parts
 from icestake.field.links.rates import Ranging, gains_since
@@ -102,6 +103,10 @@ def _says_nothing(gape: Gape, any_sigma: float) -> bool:
     return gape.sigma > max(any_sigma, abs(gape.opening) / 1.96)
 
 
+def _added(one: Gape, other: Gape) -> Gape:
+    return Gape(one.opening + other.opening, *np.hypot(one[1:], other[1:]).tolist())
+
+
 def _baseline_s(first_s: np.ndarray, gap_s: float) -> float:
     """When the links across began to be read. Those that came much later do not count, however many they are."""
     usual_s = float(np.quantile(first_s, 0.25))
@@ -132,7 +137,10 @@ class Gauge:
         self._parts, self._banks, self._others, self._places = parts, parts.banks, others, places
         self._jump = jump = jumps[-1] if jumps and not jumps[-1].is_undone(parts, t_s) else None
         links = parts.links
-        self._links = links = links.without((links.t_s < (jump.t_s if jump else -np.inf)) | (links.t_s > before_s))
+        links = links.without((links.t_s < (jump.t_s if jump else -np.inf)) | (links.t_s > before_s))
+        self._across = parts.banks.crossed_by(links.a, links.b)
+        links, self._jerks = without_jerks(links, self._across, ranging.sigma_m, ranging.fastest_m_per_day)
+        self._links = links
         self._base_m = jump.width_m if jump else Interval(0.0, 0.0, 0.0)
         if jump:
             then_s = float(jump.steps.from_s.max())
@@ -141,7 +149,6 @@ class Gauge:
                 self._base_m = Interval(*np.add(self._base_m, opened_m).tolist())
         self._owner = np.repeat(np.arange(len(links)), np.diff(links.offsets))
         self._weight = links.results / ranging.sigma_m**2
-        self._across = parts.banks.crossed_by(links.a, links.b)
         self._ranging, self._fastest_m_per_day = ranging, ranging.fastest_m_per_day
         sizes = np.diff(links.offsets)
         read = self._across & (sizes > 1)
@@ -157,7 +164,7 @@ class Gauge:
 
     def total_m(self, t_s: float) -> Interval:
         """Since the first readings across it, and never below 0. After the last, it may have gone on as it was."""
-        value, low, high = self._interval(self._change(self.first_s, min(t_s, self.last_s)))
+        value, low, high = self._interval(_added(self._change(self.first_s, min(t_s, self.last_s)), self._jerked(t_s)))
         value, low, high = np.add((value, low, high), self._base_m).tolist()
         if self._jump and 0 < (share := self._jump.share_left(self._parts, t_s)) < _NARROWED:
             # The links that it tore were not read while it was wide, so they do not show that it has narrowed.
@@ -252,13 +259,25 @@ class Gauge:
         return change._replace(sigma=float(np.hypot(change.sigma, unread_m)))
 
     def _in_two_legs(self, from_s: float, to_s: float) -> Gape:
-        early, late = self._change(from_s, (from_s + to_s) / 2), self._change((from_s + to_s) / 2, to_s)
-        return Gape(early.opening + late.opening, *np.hypot(early[1:], late[1:]).tolist())
+        return _added(self._change(from_s, (from_s + to_s) / 2), self._change((from_s + to_s) / 2, to_s))
+
+    def _jerked(self, t_s: float) -> Gape:
+        """By all its jerks up to then. They are measured as one if enough links saw them all, so they can cancel."""
+        jerks, total = [each for each in self._jerks if each.t_s <= t_s], Gape(0.0, 0.0, 0.0)
+        if len(jerks) > 1:
+            whole = Jerk(jerks[0].t_s, *np.sum([each[1:] for each in jerks], axis=0))
+            seen = [(np.isfinite(each.change_m) & self._across).sum() for each in (whole, *jerks)]
+            jerks = [whole] if seen[0] >= max(_LEAST_LINKS, min(seen[1:]) / 2) else jerks
+        for then_s, change_m, variance in jerks:
+            total = _added(total, self._measured(self._where(then_s), change_m, variance))
+        return total
 
     def _at_its_pace_m(self, from_s: float, to_s: float) -> float:
         """What a short leg adds at the rate that the readings round it show, if they show one."""
         rate = self._rate_of(self._lines((from_s + to_s) / 2, 2 * self._near_s))
-        return rate.opening * max(to_s - from_s, 0) / DAY_S if rate and not _says_nothing(rate, 0.0) else 0.0
+        if not rate or _says_nothing(rate, 0.0) or abs(rate.opening) > self._fastest_m_per_day:
+            return 0.0
+        return rate.opening * max(to_s - from_s, 0) / DAY_S
 
     def _unread_s(self, parts: np.ndarray, from_s: float, to_s: float) -> float:
         """How far the lines of these parts reach beyond their readings, into the time of another hole."""

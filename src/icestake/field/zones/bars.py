@@ -60,6 +60,14 @@ def link_bars(
     return list(map(Bar, areas, suspects.since_s[rows].tolist(), suspects.link[rows, None]))
 
 
+def pockets(barred: shapely.Geometry, xy: np.ndarray, range_m: float) -> shapely.Geometry:
+    """The narrow holes in barred ground near these places. Gaps side by side can hide one that runs between them."""
+    rings = [ring for each in polygons_of(barred) for ring in each.interiors]
+    near = shapely.multipoints(xy[np.isfinite(xy[:, 0])])
+    holes = [each for each in map(shapely.Polygon, rings) if each.buffer(-_HALF_WIDTH * range_m).is_empty]
+    return shapely.union_all([each.buffer(1, quad_segs=1) for each in holes if shapely.dwithin(each, near, range_m)])
+
+
 def bars_over(ground: shapely.Geometry, links: Histories, xy: np.ndarray) -> list[Bar]:
     """For ground whose only evidence is the growth of the links on it."""
     middles = (xy[links.a] + xy[links.b]) / 2

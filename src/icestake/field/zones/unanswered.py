@@ -55,6 +55,10 @@ class LinkAlarms:
                 meant |= {(t_s, stake) for t_s, stake in cleared[end_s] if published_s[place[stake]] >= t_s}
         return meant
 
+    def raised(self, t_s: float) -> list[Standing]:
+        """Also those that were taken back."""
+        return [Standing(*row[:4]) for row in self._rows if row[4] and row[0] <= t_s]
+
     def unanswered(self, t_s: float) -> list[Standing]:
         """Either end of a link can answer a forgotten one."""
         raised_s: dict[_Key, float] = {}

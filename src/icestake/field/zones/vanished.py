@@ -104,7 +104,7 @@ def vanished_since_s(
     t_s: float,
     round_s: float,
     visits_s: Sequence[float],
-    gone_at: Callable[[float], set[str]],
+    was_gone: Callable[[str, float], bool],
 ) -> dict[str, float]:
     """By id: from when a crew's visit can have seen what became of each `vanished` stake.
 
@@ -123,7 +123,7 @@ def vanished_since_s(
     for name, own_s in zip(gone.ids, stood_s[gone.stake].tolist(), strict=True):
         since_s[name] = max(since_s[name], own_s)
         for visit_s in sorted(each for each in visits_s if each >= since_s[name]):
-            if name in gone_at(visit_s):
+            if was_gone(name, visit_s):
                 break
             since_s[name] = np.nextafter(visit_s, np.inf)
     return since_s
