@@ -40,3 +40,11 @@ Its stakes get the same frames and ranges in both, and no fixes. So a design tha
 Among 20,000 stakes some link fails in every outage. What is left of the fault is a crew that carries off most of a district's receivers, switched on and with no sky.
 
 **Tests.** `test_isolation.py`: `test_two_receivers_that_stop...` and `test_receivers_that_are_carried_off_during_an_outage...` fail without the change. `test_neighbours_that_die_together...` is the first history.
+
+## A rim outweighs all but a full roll call
+
+That limit was too wide (K22). In its first history, every receiver that is alive calls. So five links that were lost as the news ended now close a piece if any one of its anchors has not called.
+The cost: if a GPS stake dies with several neighbours just as all fixes stop, its district is closed until they come back. `test_a_group_that_is_carried_off_with_most_of_its_receivers_closes` fails without this.
+
+I also tried it for links that are lost in the middle of an outage, as one anchor's calls end. That closes the carried group, but also the majority that stays when a few are carried off, which `test_receivers_that_are_carried_off_during_an_outage...` wants open.
+The two have the same inputs, so that case stays an expected failure.

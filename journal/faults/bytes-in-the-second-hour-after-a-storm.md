@@ -39,3 +39,6 @@ On layout 1, over half of the rise comes from a cheaper calm twin. But the storm
 
 **Why there is no fix.** None was tried. Two editions in place of three would probably pass this layout, but not layout 2. The third is also what puts slowly reopening ground back on the map, so dropping it needs the handhelds' fault runs.
 The better lead is why stakes step by up to 0.9 m as a storm ends, on ice that has moved 6 cm.
+
+**Why they step.** Logging every step over 0.25 m shows it. Some 40 rounds into the storm, the stakes beside it drop their silent peers' beliefs, and settle 0.3 to 0.5 m away on one to four links. The steps at its end undo that, and are over by round 253.
+So those stakes should settle again by about round 306, early in the hour that is counted. Keeping a silent peer's belief while the ice cannot have changed its link would end the steps, and was not tried.

@@ -28,6 +28,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K18 | a district of wrong receivers | `before_the_sound_ones_are_switched_on` | |
 | K19 | a wrong receiver among few | `only_two_receivers_misleads_nobody` | three or four |
 | K20 | few links, all wrong | `regions_hold_in_a_district_whose_few_links` | a receiver's own links |
+| known-202's rest | a storm before the fixes show the speed | `before_the_fixes_have_shown` | |
 | K21 | a traverse bends | none | |
 | A4 | receivers that are far poorer than the default | `all_receivers_scatter_by_4_m` | |
 | K22's rest | a group that is carried off in an outage | `in_an_outage_with_most_of_its_receivers` | |

@@ -8,6 +8,7 @@ from icestake.world.scenario import load_scenario
 from tests.open_bugs.marks import expect_failure
 from tests.stake.bootstrap.test_neck import mirrored, spur_net
 from tests.stake.gnss.test_hints import with_a_small_offset
+from tests.stake.gnss.test_speedometer import stormy_beyond_the_bound
 from tests.stake.net import Net, grid
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_known_misses import block
@@ -18,6 +19,13 @@ def test_a_small_shared_offset_is_seen_before_the_first_map_opens(tmp_path, requ
     scores = with_a_small_offset(tmp_path, seed=6).scores
     assert scores.covered[20:].all()
     expect_failure(request, "the first baselines are too rough to hint at it")
+    assert scores.covered.mean(axis=1).min() >= 0.9
+
+
+def test_regions_hold_in_a_storm_before_the_fixes_have_shown_that_the_ice_outruns_its_bound(tmp_path, request):
+    scores = stormy_beyond_the_bound(tmp_path, speed=8, seed=16)[1].scores
+    assert not scores.misleading.any()
+    expect_failure(request, "no one receiver has disproved the bound after 2 m of travel")
     assert scores.covered.mean(axis=1).min() >= 0.9
 
 

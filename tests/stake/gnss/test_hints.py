@@ -4,11 +4,36 @@ import numpy as np
 import pytest
 
 from icestake.stake.gnss import raim
+from icestake.stake.gnss.beacons import TIE_POINT, TIED, Beacons
+from icestake.stake.gnss.hints import Hints
+from icestake.stake.gnss.receiver import Receiver, Track
+from icestake.stake.gnss.witnesses import Fellows, Witnesses
+from icestake.stake.model import model_of
+from icestake.stake.ports import DataSheet, Fix
+from icestake.stake.radio import wire
+from icestake.stake.radio.outbox import Outbox
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
 
 PLACES = np.array([0, 300, 80 + 250j, 420 + 310j, -200 + 90j, 150 - 280j])
 FIGURE = raim.Figure(PLACES, np.full(6, 0.5), np.zeros(6, complex))
+MODEL = model_of(DataSheet(), (-500.0, -500.0, 500.0, 500.0), 60.0)
+
+
+def hints_on_air(fixes, tie_points, baseline_m2):
+    """What the first of six GPS stakes says, whose baselines give `PLACES`."""
+    outbox, receiver = Outbox(), Receiver(MODEL)
+    own, *others = stakes = [Beacons(number + 1, Outbox() if number else outbox, MODEL) for number in range(6)]
+    for beacons, fix in zip(stakes, fixes, strict=True):
+        beacons.begin_round(60.0)
+        beacons.announce(Track(60.0, fix, 0j, 0.3, 0.0))
+    for beacons in others:
+        own.hear(beacons.held[beacons.own_tag].record(), 600.0)
+    own.clouds[:, TIE_POINT, 0], own.table[:, TIED] = tie_points, 0.2
+    receiver.take(Fix(60.0, fixes[0].real, fixes[0].imag))
+    fellows = Fellows([1, 2, 3, 4, 5], FIGURE._replace(v=np.full(6, baseline_m2)), 0.1)
+    Hints(own, outbox, MODEL).review(receiver, Witnesses(own, MODEL, 60.0, 0.0), fellows)
+    return [item for item in outbox.waiting()[0] if item.kind == wire.HINT]
 
 
 def with_a_small_offset(folder, seed, rounds=45, wrong_rounds=None):
@@ -30,6 +55,13 @@ def test_a_split_finds_the_offset_between_two_groups_in_either_hand(hand):
     split = raim.split(FIGURE, hand(PLACES + 5j * (np.arange(6) < 3)) * np.exp(2j) + 1000, 1e-3)
     assert split.offset_m == pytest.approx(5, abs=0.1)
     assert split.left < 0.1 and split.explained > split.by_one
+
+
+def test_the_mesh_hints_at_an_offset_only_where_baselines_are_too_vague_to_deny_it():
+    parted = PLACES + 8j * (np.arange(6) < 3)
+    assert hints_on_air(parted, PLACES, baseline_m2=900.0)
+    assert not hints_on_air(PLACES, PLACES, baseline_m2=900.0)
+    assert not hints_on_air(PLACES, parted, baseline_m2=0.5)
 
 
 def test_one_wrong_receiver_explains_its_misfit_better_than_any_split():

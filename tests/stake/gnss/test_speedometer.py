@@ -25,11 +25,15 @@ def findings(places, model=MODEL, seed=1):
     return np.array(found).T
 
 
-def test_a_storm_on_ice_that_outruns_its_bound_leaves_stakes_in_their_regions(tmp_path):
-    plot = Plot(6, 4, lambda z: 14 + 0 * z, round_s=300, bound=28, receivers=6)
+def stormy_beyond_the_bound(folder, speed, seed=1):
+    plot = Plot(6, 4, lambda z: speed + 0 * z, round_s=300, bound=2 * speed, receivers=6, seed=seed)
     storm = plot.fault("silence", 72, 144, plot.select(plot.places.real > 0))
     told = {"terrain": {"max_speed_m_per_day": 3.0}}
-    report = judged(plot.scenario(tmp_path, 250, fault=[storm], datasheet=told), tmp_path / "run")
+    return plot, judged(plot.scenario(folder, 250, fault=[storm], datasheet=told), folder / "run")
+
+
+def test_a_storm_on_ice_that_outruns_its_bound_leaves_stakes_in_their_regions(tmp_path):
+    plot, report = stormy_beyond_the_bound(tmp_path, speed=14)
     assert report.holds, report.text()
     alarms = report.run.record.table("alarms").to_pylist()
     assert {row["about"] for row in alarms if row["kind"] == "speed"} == set(plot.ids[plot.gps])
