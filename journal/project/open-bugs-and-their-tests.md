@@ -20,6 +20,8 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K8, K111 | the office's lease | `though_its_news_is_held_up` | |
 | K112 | the office's readings lag | `would_show_a_steady_crevasse` | a late listing; links left open |
 | K11 | a handheld and a slow crevasse | `30_cm_wide` | |
+| K14's rest | a running move on batteries that collide | `are_off_the_map_as_soon` | two or three rounds on mains |
+| new | a wipe just after a gap | none | |
 | K12 | a slipping crack | none | |
 | K13 | restarts behind an outage | none | |
 | ice-6 | a new stake on clear ground | `as_soon_as_check_asks` | |
@@ -71,7 +73,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K49, K50 | a handheld shows little | `from_sleeping_stakes_within_ten`, `a_hectare_is_clear_beside` | |
 | K51, K151 | handhelds and inspections; stored outlines | none | |
 | K52 | false `opening` | `seldom_raises_the_whole_detector`, `at_the_edge_leave_no_gap`, `raise_no_opening` | |
-| K53 | false `cut` | `on_batteries_raises_no_cut` | |
+| K53 | false `cut` | `collide_at_three_appointments` | lost frames on calm batteries, whose case passes since a redraw |
 | K54 | false `lost` | `a_storm_names_no_stake` | |
 | K55 | false `moved` | `peers_are_moved_while_running` | |
 | K56 | few receivers | `no_more_doubt_than_many`, `on_one_link_still_counts`, `when_ranges_end`, `the_real_mesh` | |

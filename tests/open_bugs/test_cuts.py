@@ -1,9 +1,14 @@
 """Open bugs in noticing that links have failed."""
 
+from types import SimpleNamespace
+
 from icestake.record.check import check_runs
+from icestake.stake.core.alarms import Alarms
+from icestake.stake.hazard_map.unranged import UnrangedLinks
 from icestake.stake.ports import address
 from tests.open_bugs.marks import expect_failure
 from tests.stake.hazard_map.test_late_news import ROUND_S, between, run
+from tests.stake.net import MODEL
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
 
@@ -34,11 +39,23 @@ def test_a_stake_on_batteries_that_is_heard_but_cannot_be_ranged_is_cut_within_3
     assert all(is_cut)
 
 
-def test_a_calm_survey_on_batteries_raises_no_cut(tmp_path, request):
+def test_a_calm_survey_on_batteries_raises_no_cut(tmp_path):
     report = judged(Plot(8, 6, lambda z: 0.5 + 0 * z).scenario(tmp_path, 720, **ON_BATTERIES), tmp_path / "run")
     assert report.promises["honest"].holds, report.text()
-    expect_failure(request, "a few frames that are lost in a row pass for a torn link")
     assert not cuts(report)
+
+
+def test_a_link_whose_exchanges_collide_at_three_appointments_is_not_cut(request):
+    peers = [SimpleNamespace(address=each, link=SimpleNamespace(at=lambda _: 30, t_s=0)) for each in range(4)]
+    alarms = Alarms()
+    links = UnrangedLinks(SimpleNamespace(peers=dict(enumerate(peers)), absent_s=2400), alarms, MODEL, set)
+    for now_s in (180, 360, 540):
+        for peer in peers:
+            peer.heard_s, peer.arrived_s, peer.awaited_s = now_s, now_s, 0
+        links.review(now_s, peers[:1] * links.tries_wanted(0, is_silent=True), [])
+        links.review(now_s + 60, peers[1:], peers[1:])
+    expect_failure(request, "the tries of one appointment share a collision, but count as if each were lost alone")
+    assert not alarms.standing
 
 
 def test_a_stake_that_vanishes_from_a_crowd_is_missed(tmp_path, request):

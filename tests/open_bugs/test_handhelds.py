@@ -1,7 +1,10 @@
 """Open bugs of a handheld's map."""
 
+from icestake.record.check import check_runs
 from tests.open_bugs.marks import expect_failure
+from tests.open_bugs.test_cuts import ON_BATTERIES
 from tests.stake.hazard_map.test_cracks import HOUR_S, LINE, Glacier
+from tests.stake.hazard_map.test_late_news import MOVED, run
 
 
 def test_a_handheld_bars_a_slow_crevasse_by_the_time_it_is_30_cm_wide(tmp_path, request):
@@ -10,3 +13,13 @@ def test_a_handheld_bars_a_slow_crevasse_by_the_time_it_is_30_cm_wide(tmp_path, 
     assert glacier.clear(90)[-1].area
     expect_failure(request, "a link must grow by about 0.5 m")
     assert not glacier.clear(90)[-1].intersection(LINE).length
+
+
+def test_moved_stakes_on_batteries_whose_frames_collide_are_off_the_map_as_soon(tmp_path, request):
+    """As on mains, where each is shown for up to three rounds."""
+    faults = [MOVED[0] | {"select": {"ids": ["s15"]}}]
+    runs = [run(tmp_path / str(seed), faults, 130, seed=seed, **ON_BATTERIES) for seed in range(11, 14)]
+    judged = [check_runs(each, central=False).handhelds for each in runs]
+    assert any(each["stake_rounds"] for each in judged)
+    expect_failure(request, "their appointments have no room for a range in every round")
+    assert max(each["unsafe"] for each in judged) <= 3

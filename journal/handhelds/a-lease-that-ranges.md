@@ -1,0 +1,39 @@
+# Moves and gaps waited for a calm survey's slow watch
+
+Entry: mesh-4
+
+K14, K6 and ice-6 are better, and not settled. An independent tester (a model) found mesh-4 and ice-6.
+
+**Cause.** The lease showed that stakes were heard, and not that they stood where they had said. A calm stake ranged one link in 12 rounds, and a restarted one was taken to be at its old range.
+
+**Fix.** `hazard_map/spot_checks.py`. Near a handheld a calm stake ranges a link in every round, and a stake with no place as soon as it recants. It doubts the ground after two results that do not fit, since one in 1,000 is wild.
+It also doubts two links that are heard and keep failing, without waiting for others to answer as a `cut` must. A restarted peer whose range fits is no longer taken for a newcomer.
+
+Seeds 11 to 16, on 25 or 48 stakes. Seed 14 is left out where it shows [another bug](a-stake-that-never-gave-a-word.md).
+
+| | before | after |
+| --- | --- | --- |
+| unsafe stake-rounds: a stake moved by 12 m while running | 2, 12, 7, 0, 7, 7 | 2, 3, 2, 0, 3, 3 |
+| a new stake | 5, 6, 6, 6, 5 | 2, 2, 2, 3, 2 |
+| a stake moved while off | 4, 4, 3, 3, 3 | 3, 4, 3, 3, 3 |
+| rounds for which a gap of 3 m is shown | 12, 3, 7, 7, 7, 9 | 7, 3, 2, 5, 2, 4 |
+
+The third row is the time until the silent stake's lease lapses, which ranging cannot shorten. Nothing can shorten the first round of the others.
+
+| cost, in stake-rounds shown | |
+| --- | --- |
+| calm, on mains | none |
+| with collisions | 1% |
+| at 40 to 60% loss, four seeds | 10% |
+| after one restart | 2% |
+| a strip of four rows, with one stake moved while running | 33%, since the doubts cut it in two |
+
+**What failed.**
+- Ranging in every round on batteries whose frames collide. It cost 4% on 25 stakes, so I kept it. On 48, an independent tester (a model) found 9 to 14% of the stakes shown in place of 44%, and more false cuts.
+  All neighbours share one appointment with a stake. Such stakes now keep the slow watch, and that run shows 40%.
+- The first fix of mesh-4 left one seed with 27 unsafe stake-rounds. A stake that said nothing in an edition was drawn at its old place, though it had lost that.
+
+**Why `cut` is still slow on batteries.** In four traces, a warning had all neighbours check all their links. They then spent their appointments on the link that failed, and had tried it up to 22 times without a verdict.
+It takes other links that answer, at a low loss. I changed nothing there.
+
+**Tests.** `off_the_map_within_three_rounds`, `test_replanted_unranged.py` and `a_gap_that_opens_while_all_ranging_is_out`.
