@@ -38,26 +38,24 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K25, K118 | misdated readings | `misdated_far_from_receivers` | under two receivers that give the date |
 | P94 | an age that errs old | `not_much_too_old` | |
 | K113 | one key, two readings | `all_who_recorded_it_lost_their_disks` | |
-| K117 | a restored fleet's folder | `gets_two_numbers_ahead` | |
-| K36, K121 | unnamed surveys | `another_ranging_address` | |
+| K36, K121 | unnamed surveys that are planted already | `another_ranging_address` | |
 | K27 | false crevasses | `1_m_from_the_old` | |
-| the rest of page-4, page-5, K123 and K135 | rates, false lines, exit codes, a recorded claim | none | |
+| the rest of page-4, page-5 and K123 | rates, false lines, exit codes | none | |
 | K24 | no `lost` | `vanishes_from_a_crowd` | five together |
 | K124 | a host without its folder | `a_replacement_repeats_no_row` | flat stakes, once `--data` is lost too |
 | K128 | a log's row under two ids | none | |
 | K122 | `plan` is too hopeful | `foresees_its_stakes_own_share` | |
-| K115 | `plan`'s batteries | `battery_depend_on_the_layout` | |
 | K127's rest | a mistyped position | none | |
-| K33, K133 | no secret, or a stolen one | `without_a_secret_is_refused`, `though_its_only_beacon_lies` | receipts on air |
+| K33, K133 | no secret, or a stolen one | `though_its_only_beacon_lies` | receipts on air |
 | K35, K136 | unauthenticated ranging | none | |
 | K29 | a season's storm | none | |
 | K129 | copies are never pruned | `stood_in_during_a_partition` | |
 | K130's rest | `run` on a full disk | none | |
 | K131 | `check`'s memory | none | |
 | outside-24 | `kept/` hides damage | `with_kept_as_without` | |
-| K43, K137 | a second head start | `budget_outlasts_the_loss_of_both` | |
-| ice-8 | a lost notice | `keeps_the_settings_in_force` | |
-| K44, K138 | a radio without `ANSWERED` | none | |
+| K43, K137 | a second head start, in a run | `budget_outlasts_the_loss_of_both` | |
+| ice-8 | both copies of a notice are lost | `loses_every_copy_of_its_notice` | |
+| K44, K138 | a radio without `ANSWERED`, on a stake that is planted already | none | |
 | K37, K39, K40, K41 | `recovery` | `test_recovery_misses`, `of_instruments_too`, `regain_their_accuracy`, `with_live_altimeters_such_ground`, `weathered_only_by_widening`, `test_audit` | |
 | K38, K141 | `recovery` at full size | none | |
 | K45 | short rounds in a partition | `partition_with_short_rounds` | |

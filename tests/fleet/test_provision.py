@@ -104,3 +104,18 @@ def test_frames_go_unsigned_only_if_that_is_asked_for(tmp_path):
 def test_stakes_on_batteries_can_be_told_how_to_suspend(tmp_path):
     provision(tmp_path, "--start", "2027-07-03", "--suspend", "/bin/doze -s", power={})
     assert load_config(tmp_path / "fleet" / "S1" / "stake.toml").devices.suspend == ["/bin/doze", "-s"]
+
+
+def test_a_late_stakes_waypoint_is_where_its_altitude_is(tmp_path):
+    stakes = [
+        {"x": 425e3, "y": 5150e3 + 50 * n, "z": 2900, "vx_m_per_day": 1, "planted_s": n * 30 * 86400} for n in (0, 1)
+    ]
+    path = support.write(tmp_path, stakes, {}, crs="EPSG:32632", start="2027-07-03", duration_s=40 * 86400)
+    assert CliRunner().invoke(main, ["provision", str(path), "--out", str(tmp_path / "fleet")]).exit_code == 0
+    with (tmp_path / "fleet" / "manifest.csv").open(encoding="utf-8-sig") as file:
+        assert sorted(float(row["x"]) for row in csv.DictReader(file)) == pytest.approx([425_000, 425_030], abs=0.01)
+
+
+@pytest.mark.parametrize(("more", "code"), [([], 2), (["--private-link"], 0)])
+def test_a_radio_beyond_loopback_must_be_on_a_private_link(tmp_path, more, code):
+    assert provision(tmp_path, "--start", "2027-07-03", "--radio", "udp://192.0.2.1:7000", *more).exit_code == code

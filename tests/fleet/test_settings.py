@@ -1,6 +1,8 @@
+import json
 import os
 import random
 import shutil
+import zlib
 from datetime import UTC, datetime, timedelta
 from functools import partial
 
@@ -315,18 +317,57 @@ def test_a_stake_that_lost_its_notice_in_a_storm_asks_as_soon_as_it_hears_frames
         next(fleet.glob("S1/*.notice")).unlink()
 
 
-def test_a_restored_folder_that_gets_two_numbers_ahead_undoes_nothing(fleet, request):
+@pytest.mark.parametrize("signed", [2, 3, 20])
+def test_a_restored_folder_that_gets_ahead_undoes_nothing(fleet, signed):
     (load, _), clock = two_stakes(fleet), Clock()
     clock.t_s = 3 * 86400.0
     updates = Updates(load, clock, [fleet])
     assert converse(clock, 1, updates) == [{BOUND: 6}]
     (fleet / "settings-0001.notice").unlink()
-    assert all(settings(fleet, "gps.interval_s=300").exit_code == 0 for _ in range(3))
-    expect_failure(request, "a notice shows its history only one number back")
+    assert all(settings(fleet, "gps.interval_s=300").exit_code == 0 for _ in range(signed))
     assert BOUND in converse(clock, 1, updates)[0]
 
 
-def test_a_stake_that_loses_its_folder_while_cut_off_keeps_the_settings_in_force(fleet, request):
+def test_a_stake_that_missed_some_notices_takes_the_newest(fleet):
+    (load, _), clock = two_stakes(fleet), Clock()
+    updates = Updates(load, clock, [fleet])
+    assert all(settings(fleet, f"gps.interval_s={n}00").exit_code == 0 for n in (2, 3, 4))
+    for missed in sorted(fleet.glob("*.notice"))[:-1]:
+        missed.unlink()
+    updates.apply()
+    assert updates.report()["settings"]["notice"] == 4
+
+
+def test_a_notice_with_forebears_reads_as_it_did_without():
+    signed = sign(3, 0, {}, {BOUND: 6}, KEY, (7, 8)).signed
+    assert json.loads(zlib.decompress(signed[70:], wbits=-15)) == [{}, {BOUND: 6}]
+
+
+def test_a_scenario_that_a_windows_editor_saved_can_be_changed(fleet):
+    (path := fleet / "scenario.toml").write_text(path.read_text(), encoding="utf-8-sig", newline="\r\n")
+    assert settings(fleet, f"{BOUND}=6").exit_code == 0
+
+
+def test_a_stake_that_loses_its_data_folder_while_cut_off_keeps_the_settings_in_force(fleet, tmp_path):
+    (load, other), clock, spare = two_stakes(fleet), Clock(), tmp_path / "etc"
+    clock.t_s = 3 * 86400.0
+    converse(clock, 3, Updates(load, clock, [fleet], spare=spare), Updates(other, clock, [fleet]))
+    for clock.t_s in 4 * 86400.0, -30 * 86400.0:
+        for path in list(fleet.glob("S1/S1-*")):
+            path.unlink()
+        assert converse(clock, 1, Updates(load, clock, spare=spare)) == [{BOUND: 6}]
+
+
+def test_no_stake_is_added_outside_its_fleets_box(fleet):
+    rows = (f"{name},{425_000 + 800 * n},5150000,2900,1\n" for n, name in enumerate(["S1", "near", "in", "out"]))
+    (fleet / "stakes.csv").write_text("id,x,y,z,gps\n" + "".join(rows))
+    for name, code in ("in", 0), ("out", 2):
+        words = ["stake", str(path := fleet.parent / name), "--write", name, "--scenario", str(fleet / "scenario.toml")]
+        result = CliRunner().invoke(main, words)
+        assert (result.exit_code, path.exists(), "fleet's box" in result.output) == (code, not code, bool(code))
+
+
+def test_a_stake_that_loses_every_copy_of_its_notice_while_cut_off_keeps_the_settings_in_force(fleet, request):
     (load, _), clock = two_stakes(fleet), Clock()
     clock.t_s = 3 * 86400.0
     assert converse(clock, 1, Updates(load, clock, [fleet])) == [{BOUND: 6}]

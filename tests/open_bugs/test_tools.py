@@ -3,18 +3,14 @@
 import json
 import os
 import shutil
-from contextlib import suppress
 
 import numpy as np
 import pyarrow.parquet as pq
 import shapely
 
 from benchmarks import staged
-from icestake.engines.device.config import load_config
-from icestake.errors import UserError
 from icestake.stake.ports import DAY_S
 from tests.cli.test_plan import plan
-from tests.engines.device.conftest import CONFIG
 from tests.field.support import write
 from tests.office.surveys import icestake
 from tests.open_bugs.marks import expect_failure
@@ -31,15 +27,6 @@ def planned(folder, stakes, polygons=(ICE,)):
     return plan(outline, "--stakes", stakes, "--gps", 6, "--out", folder / str(stakes))
 
 
-def test_plans_days_of_battery_depend_on_the_layout(tmp_path, request):
-    sparse, crowd = (
-        [line for line in planned(tmp_path, stakes).output.splitlines() if "batteries" in line] for stakes in (32, 300)
-    )
-    assert sparse and crowd
-    expect_failure(request, "they are those of one measured survey")
-    assert sparse != crowd
-
-
 def test_batteries_beside_a_handheld_would_last_a_season(tmp_path, request):
     """80 Wh, over 120 days. The cold start is left out."""
     team = [{"id": "team", "x": 5, "y": 5}]
@@ -49,15 +36,6 @@ def test_batteries_beside_a_handheld_would_last_a_season(tmp_path, request):
     assert last["wh"] > first["wh"]
     expect_failure(request, "a stake draws over 27 mW")
     assert (last["wh"] - first["wh"]) / (last["t_s"] - first["t_s"]) < 80 / (120 * DAY_S)
-
-
-def test_a_stakes_file_without_a_secret_is_refused(tmp_path, request):
-    (path := tmp_path / "stake.toml").write_text(f'secret = "{32 * "a"}"' + CONFIG)
-    assert load_config(path).read_secret()
-    path.write_text(CONFIG)
-    expect_failure(request, "its stake runs unsigned, and believes any frame")
-    with suppress(UserError):
-        assert load_config(path).read_secret()
 
 
 def test_damaged_readings_give_the_same_answer_with_kept_as_without(tmp_path, request):

@@ -22,6 +22,7 @@ def parse_date(text: str) -> datetime:
     "--start", type=parse_date, metavar="DATE", help="The day of planting, in UTC.  [default: the scenario's start]"
 )
 @click.option("--radio", metavar="PORT", help="Each stake's serial port, or udp://HOST:PORT.")
+@click.option("--private-link", is_flag=True, default=None, help="Allow a UDP radio beyond loopback.")
 @click.option("--gps", metavar="PORT", help="Each receiver's serial port.")
 @click.option("--altimeter", metavar="PORT", help="Each live altimeter's serial port.")
 @click.option("--data", metavar="DIR", help="The folder of each stake's disk.")

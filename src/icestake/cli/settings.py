@@ -14,7 +14,7 @@ from icestake.cli.provision import parse_date
 @click.argument("fleet", type=click.Path(path_type=Path))
 @click.argument("changes", metavar="[TABLE.KEY=VALUE]...", nargs=-1)
 @click.option("--release", metavar="VERSION", help="Switch to this release, which crews have installed.")
-@click.option("--at", default="+24h", show_default=True, help="A time in UTC, such as 2027-07-10T03:00, or a span.")
+@click.option("--at", default="+24h", show_default=True, help="A time in UTC, as in 2027-07-10T03:00, or +SPAN.")
 @click.option("--collected", is_flag=True, help="Allow a change under which stakes can protect fewer readings.")
 def command(fleet: Path, changes: tuple[str, ...], release: str | None, at: str, collected: bool) -> None:
     """Sign a change of a running fleet's settings, such as terrain.max_speed_m_per_day=6.

@@ -99,6 +99,7 @@ def _load(scenario: str) -> Any:
 
 def _write(path: Path, stake_id: str, scenario: str | None, devices: dict[str, str]) -> None:
     from icestake.engines.device.config import load_config
+    from icestake.engines.device.vetting import risks_of
     from icestake.files import write_whole
     from icestake.fleet.provision import mode_of
     from icestake.fleet.replacement import stake_text
@@ -119,8 +120,8 @@ def _write(path: Path, stake_id: str, scenario: str | None, devices: dict[str, s
     click.echo(f"Wrote {path}, with the radio at {ports.radio} and {f'GPS at {ports.gps}' if ports.gps else 'no GPS'}.")
     if not config.office_key:
         click.echo(f"It takes no change of settings, since {scenario} is not in a fleet's folder.")
-    if not (config.secret or ports.secret):
-        click.echo("It has no secret, and so believes any radio in range.")
+    for risk in risks_of(config):
+        click.echo(risk)
 
 
 def _as_text(report: Mapping[str, Any], ids: Mapping[int, str]) -> str:

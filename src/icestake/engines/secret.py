@@ -5,6 +5,7 @@ import hmac
 import logging
 import secrets
 import struct
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -93,10 +94,9 @@ class Signer:
             del self._windows[next(iter(self._windows))]
         return frame[:-SIGNATURE_BYTES]
 
-    def is_current(self, frame: bytes, period: int) -> bool:
-        """For a frame that was taken: whether it holds at any time, or was signed in about that period."""
-        periods = None, period, period - 1, period + 1
-        return not self._secret or any(self._tagged(frame[:-_TAG_BYTES], each) == frame for each in periods)
+    def is_current(self, frame: bytes, periods: Sequence[int]) -> bool:
+        """For a frame that was taken: whether it holds at any time, or was signed for one of these periods."""
+        return not self._secret or any(self._tagged(frame[:-_TAG_BYTES], each) == frame for each in (None, *periods))
 
     def save(self) -> None:
         """Call it before acting on what was taken. A stake whose disk fails goes on hearing its neighbours."""

@@ -19,6 +19,7 @@ from icestake.engines.device.port import RETRY_S, Port
 from icestake.engines.device.radio import Radio
 from icestake.engines.device.rest import STALE_ROUNDS
 from icestake.engines.device.updates import Updates
+from icestake.engines.device.vetting import vet
 from icestake.engines.secret import Signer
 from icestake.errors import UserError
 from icestake.field.gis.formats import check_destination
@@ -75,6 +76,7 @@ def run(path: Path, say: Callable[[str], None]) -> None:
         refuse_own_file(paths[key], [], [path, paths["ground"], paths["route"]])
     clock = Clock(config.start, devices.speedup)
     signer = Signer(config.read_secret(), path.with_suffix(".heard"))
+    vet(config, path, clock.speedup)
     updates = Updates(partial(load_config, path, model=HandheldFile), clock)
     with ExitStack() as stack:
         radio_port = stack.enter_context(closing(Port("radio", devices.radio, devices.radio_baud)))

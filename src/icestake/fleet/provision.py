@@ -20,6 +20,7 @@ from scipy.spatial import cKDTree
 from tqdm import tqdm
 
 from icestake.engines.device.config import config_text, load_config, shared_settings
+from icestake.engines.device.vetting import is_remote
 from icestake.errors import UserError
 from icestake.field.gis.coordinates import to_degrees
 from icestake.field.gis.formats import Layer, write_layers
@@ -57,6 +58,8 @@ def provision(
     if not (start or scenario.start):
         raise UserError(f"{scenario.name} has no start; give the day of planting, as in --start 2027-07-03")
     given = dict(devices or {})
+    if is_remote(radio := str(given.get("radio", ""))) and not given.get("private_link"):
+        raise UserError(f"anyone on its network could speak for {radio}; add --private-link if nobody else is on it")
 
     def devices_of(row: int) -> Devices:
         has = {"gps": scenario.stakes.gps[row], "uplink": scenario.stakes.is_gateway(row)}
@@ -124,7 +127,7 @@ class Fleet:
         key = Ed25519PrivateKey.generate()
         write_whole(folder / KEY_FILE, f"{key.private_bytes_raw().hex()}\n".encode(), 0o600)
         self._shared = shared_settings(self.scenario) | {"office_key": key.public_key().public_bytes_raw().hex()}
-        self._shared |= {"secret": secret} if secret else {}
+        self._shared |= {"secret": secret} if secret else {"unsigned": True}
 
     def write_stakes(self, devices_of: Callable[[int], Devices]) -> None:
         stakes = self.scenario.stakes
@@ -150,11 +153,12 @@ class Fleet:
     def write_waypoints(self) -> None:
         scenario, stakes, crs = self.scenario, self.scenario.stakes, self._shared["crs"]
         order = planting_order(stakes.xy, stakes.gps)
-        points, is_placed = shapely.points(stakes.xy[order]), np.isfinite(stakes.x[order])
+        xy = planting_places(scenario)[order]
+        points, is_placed = shapely.points(xy), np.isfinite(xy[:, 0])
         degrees = np.full((len(order), 2), np.nan)
         degrees[is_placed] = shapely.get_coordinates(to_degrees(points[is_placed], crs, scenario.box)).round(8)
         ids = [stakes.ids[row] for row in order]
-        numbers = {"x": stakes.x[order], "y": stakes.y[order], "latitude": degrees[:, 1], "longitude": degrees[:, 0]}
+        numbers = {"x": xy[:, 0], "y": xy[:, 1], "latitude": degrees[:, 1], "longitude": degrees[:, 0]}
         brief = {"id": ids, "order": np.arange(len(ids)) + 1, "gps": stakes.gps[order].astype(int)}
         whole = brief | {name: pa.array(column, from_pandas=True) for name, column in numbers.items()}
         whole["altitude_m"] = scenario.ice.altitudes(stakes.planted_s)[order]
@@ -170,6 +174,12 @@ class Fleet:
         terrain = read_terrain(outline, elevation, scenario.crs, lambda: xy[np.isfinite(xy[:, 0])])
         hazards, nothing = terrain.hazards(scenario.box, files.max_slope_deg), shapely.Polygon()
         return Ground(0.0, scenario.crs, scenario.box, nothing, hazards, terrain.ice, map_scale=scenario.map_scale)
+
+
+def planting_places(scenario: Scenario) -> np.ndarray:
+    """Where the ice has carried each stake's `x, y` by the time of its planting, for which it is told its altitude."""
+    stakes = scenario.stakes
+    return np.where(np.isnan(stakes.xy), np.nan, scenario.ice.positions(stakes.planted_s))
 
 
 def planting_order(xy: np.ndarray, has_gps: np.ndarray) -> np.ndarray:

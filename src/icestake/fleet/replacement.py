@@ -5,7 +5,7 @@ from pathlib import Path
 
 from icestake.engines.device.config import StakeFile, config_text
 from icestake.errors import UserError
-from icestake.fleet.provision import PROVISIONED, STAKE_FILE, Devices, folder_name
+from icestake.fleet.provision import PROVISIONED, STAKE_FILE, Devices, folder_name, planting_places
 from icestake.world.document import read_bytes, read_document
 from icestake.world.scenario import SCENARIO_FILE, load_scenario
 
@@ -23,7 +23,18 @@ def stake_text(source: str, stake_id: str, devices: Devices) -> str:
             )
         return config_text(scenario, stake_id, devices)
     shared = tomllib.loads(read_bytes(sample).decode("utf-8-sig"))
+    if own:
+        _refuse_outside(shared["box"], *planting_places(scenario)[scenario.stakes.index[stake_id]], stake_id)
     usual = {key: value for key, value in shared["devices"].items() if sample == own or key not in ("gps", "uplink")}
     for key in "id", "altitude_m", "devices":
         del shared[key]
     return config_text(scenario, stake_id, usual | dict(devices), shared)
+
+
+def _refuse_outside(box: list[float], x: float, y: float, stake_id: str) -> None:
+    x0, y0, x1, y1 = box
+    if x < x0 or x > x1 or y < y0 or y > y1:
+        raise UserError(
+            f"stake {stake_id!r} is at {x:.0f}, {y:.0f}, outside the fleet's box, which cannot change: "
+            f"x from {x0:.0f} to {x1:.0f}, and y from {y0:.0f} to {y1:.0f}. Provision that district as a new fleet"
+        )

@@ -51,7 +51,7 @@ def issue(fleet: Path, changes: Changes, at: datetime | timedelta, is_collected:
         _refuse_harm(config.told, changed := _told(sample, after), fleet)
         if at_s > 0 and not is_collected:
             _refuse_stranding(_told(sample, before), changed)
-        notice = sign(last.number + 1, max(round(at_s), 0), before, after, key)
+        notice = sign(last.number + 1, max(round(at_s), 0), before, after, key, last.lineage)
         if len(notice.signed) > MOST_BYTES:
             raise UserError(f"so many changes take {len(notice.signed)} bytes, and a notice holds {MOST_BYTES}")
         try:
@@ -102,7 +102,7 @@ def _round_bytes(told: StakeConfig) -> float:
 
 def _key(digits: bytes, public: str | None, fleet: Path) -> Ed25519PrivateKey:
     try:
-        key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(digits.decode()))
+        key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(digits.decode("utf-8-sig")))
     except ValueError:
         key = None
     if key is None or key.public_key().public_bytes_raw().hex() != public:
@@ -130,7 +130,7 @@ def _read(path: Path, public: bytes) -> Notice:
 
 def _raise_bound(path: Path, bound_m_per_day: float, first_m_per_day: float) -> None:
     """The office sweeps its bars at its scenario's speed bound, so that must be the highest that stakes were told."""
-    document = tomllib.loads(read_bytes(path).decode())
+    document = tomllib.loads(read_bytes(path).decode("utf-8-sig"))
     told = document.setdefault("datasheet", {}).setdefault("terrain", {})
     if bound_m_per_day > told.get("max_speed_m_per_day", first_m_per_day):
         told["max_speed_m_per_day"] = float(bound_m_per_day)

@@ -39,7 +39,9 @@ class Stake:
         self._clock = Timekeeper(model, disk, self.address, now_s)
         self._answers = Answers(config.sheet, config.round_s, self._clock.now_s < FIRST_BOOT_ROUNDS * config.round_s)
         self._altitude_m: float | None = None  # by a live altimeter
-        self._budget = Budget(self._answers.radio, config.round_s, self._clock.budget_s, self.address)
+        self._budget = Budget(
+            self._answers.radio, config.round_s, self._clock.budget_s, self.address, config.head_start
+        )
         self.seed = survey_seed(model, config.survey)
         self._halt = Halt(model, self._budget, self.seed)
         self._duplicates = Duplicates(config.sheet.radio)

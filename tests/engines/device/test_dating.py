@@ -66,3 +66,18 @@ def test_a_notice_passes_between_any_two_times():
     receiver.heard = sender.sent
     receiver.radio.read()
     assert [each.payload for each in receiver.radio.take_frames()] == [b"a notice"]
+
+
+@pytest.mark.parametrize("later_s", [1800, 5 * TURN_S])
+def test_a_recorded_claim_does_not_win_at_a_stake_that_has_booted_alone(later_s):
+    one, other, said, recorded = Device("a", TURN_S), Device("b", 300 * TURN_S), [], []
+    for _ in range(12):
+        one.wake()
+    for _ in range(12):
+        recorded.append(one.wake(said))
+        said = other.wake(recorded[-1])
+    assert other.stake.now_s == pytest.approx(one.stake.now_s, abs=70)
+    alone = Device("c", boot_s := one.stake.now_s + later_s)
+    for frames in recorded:
+        alone.wake(frames)
+    assert alone.stake.now_s == boot_s + 60 * len(recorded)

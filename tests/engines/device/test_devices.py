@@ -349,3 +349,29 @@ def test_counts_of_answers_that_come_out_of_order_cost_little(cable, port, path,
     radio = Radio(port, costly_answers(path), Timer())
     tell(cable, radio, b"".join(pack("ANSWERED", count) for count in counts))
     assert least <= radio.answers <= most
+
+
+def test_a_radio_that_does_not_count_its_answers_gives_none_until_it_does(cable, port, path):
+    radio = Radio(port, costly_answers(path), Timer())
+    radio.must_count = True
+    for _ in range(4):
+        radio.greet()
+        radio.allow(4)
+        (_, own), _ = heard(cable, 2)
+    assert own != OWN
+    tell(cable, radio, pack("READY", own) + pack("ANSWERED", 0))
+    radio.greet()
+    assert heard(cable, 1) == [["ADDR", OWN]] and not radio.bad_lines
+
+
+@pytest.mark.parametrize(
+    ("status", "day", "sky_s"),
+    [("A", "040726", 2 * 86400 + 10), ("V", "040726", None), ("A", "", None), ("A", "990726", None)],
+)
+def test_a_fix_has_the_receivers_own_time_even_across_midnight(cable, port, config, status, day, sky_s):
+    receiver = Receiver(port, config, timer := Timer())
+    timer.t_s = 0.0
+    tell(cable, receiver, sentence(f"GNRMC,235930.00,{status},4630.0,N,00900.0,E,0.0,,{day},,,A"))
+    for timer.t_s in 0.0, 20.0, 40.0:
+        tell(cable, receiver, gga(9.0, 46.5, t_s=timer.t_s - 30))
+    assert [fix.sky_s for fix in receiver.take_fixes()] == [sky_s]

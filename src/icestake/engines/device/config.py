@@ -48,6 +48,7 @@ _CHANGEABLE, _UNCHANGEABLE = ("radio", "ranging", "gps", "terrain"), ("terrain.a
 class Devices(Table):
     radio: str = Field(min_length=1)
     radio_baud: int = Field(default=115_200, gt=0, le=10_000_000)
+    private_link: bool = False  # nobody else can reach the network of a UDP radio
     gps: str | None = Field(default=None, min_length=1)
     gps_baud: int = Field(default=9600, gt=0, le=10_000_000)
     gps_max_hdop: float = Field(default=5.0, gt=0)
@@ -92,6 +93,7 @@ class StakeFile(Table):
     start: StartTime
     office_key: str | None = Field(default=None, pattern="^[0-9a-f]{64}$")  # public; it verifies notices
     secret: str | None = Field(default=None, min_length=LEAST_BYTES)  # signs frames, unless devices.secret names a file
+    unsigned: bool = False  # it is meant to have no secret
     devices: Devices
     radio: RadioTable = RadioTable()
     ranging: RangingTable = Field(default=RangingTable(), validate_default=True)
@@ -155,6 +157,7 @@ class Config(NamedTuple):
     survey: str | None = None
     office_key: str | None = None
     secret: str | None = None
+    is_unsigned: bool = False  # on purpose
     states_collisions: bool = True  # or that is left to the default
 
     def read_secret(self) -> bytes:
@@ -200,12 +203,14 @@ def config_of(file: StakeFile, path: Path) -> Config:
     )
     whole = {key: str(path.parent.absolute() / name) for key, name in names.items() if not name.startswith(UDP)}
     designation = designation_of(file.survey, file.start, file.crs)
-    told = StakeConfig(file.id, file.altitude_m, (x0, y0, x1, y1), file.round_s, sheet, survey=designation)
+    told = StakeConfig(
+        file.id, file.altitude_m, (x0, y0, x1, y1), file.round_s, sheet, survey=designation, head_start=False
+    )
     if file.devices.uplink:
         refuse_small_frames(sheet.radio, path)
         told = dataclasses.replace(told, is_gateway=True)
     devices = file.devices.model_copy(update=whole)
-    return Config(told, file.crs, file.start, devices, file.survey, file.office_key, file.secret)
+    return Config(told, file.crs, file.start, devices, file.survey, file.office_key, file.secret, file.unsigned)
 
 
 def shared_settings(scenario: "Scenario") -> dict[str, Any]:

@@ -2,7 +2,8 @@
 
 import math
 from collections import deque
-from datetime import date, datetime
+from contextlib import suppress
+from datetime import UTC, date, datetime
 from typing import NamedTuple
 
 from pynmeagps import GET, NMEAMessage, NMEAMessageError, NMEAParseError, NMEATypeError, calc_checksum, get_parts
@@ -17,12 +18,14 @@ MEASURED = (1, 2, 3, 4, 5, 9)  # qualities: plain, differential, precise, RTK fi
 _NOT_MEASURED = {0: "it has no fix", 6: "it is dead reckoning", 7: "its position is manual", 8: "it is simulating"}
 LEAST_SATELLITES = 4  # with three, a receiver assumes its height, and an error in that moves it sideways
 _FIELDS = 8  # up to the HDOP
+_RMC_FIELDS = 9  # up to the date
+_DATE_S = 3600.0  # a date counts if its own time of day is so near that of the fixes
 _PACE_S = 30.0  # within this span a backlog has drained, or has run ahead of the timer by more than ...
 _JITTER_S = 1.5  # ... a current sentence may
 _LATE_FIXES = 3  # a backlog of so many intervals between fixes is too long
 _DRIFT_S = 6 * 3600.0  # a timer may gain that much in this time: 140 ppm on a handheld, and more on a stake that sleeps
 _SILENCE_S = 3600.0  # no backlog outlasts this, and a timer may have slipped in so long a sleep
-BEHIND = "its sentences come late, as when it says more than its line can carry; switch off all but GGA"
+BEHIND = "its sentences come late, as when it says more than its line can carry; switch off all but GGA and RMC"
 
 
 class Gga(NamedTuple):
@@ -31,15 +34,26 @@ class Gga(NamedTuple):
     day_s: float  # since midnight, by the receiver
 
 
+def _parsed(sentence: bytes, count: int) -> NMEAMessage:
+    """Its first fields. Makers differ in the later ones."""
+    with suppress(NMEAMessageError, NMEAParseError, NMEATypeError):
+        content, talker, kind, fields, checksum = get_parts(sentence)
+        if len(fields) >= count and checksum.upper() == calc_checksum(content):
+            return NMEAMessage(talker, kind, GET, payload=fields[:count])
+    raise ValueError("its sentence is damaged")
+
+
+def read_rmc(sentence: bytes) -> datetime:
+    """Raises `ValueError` unless the receiver vouches for its date."""
+    rmc = _parsed(sentence, _RMC_FIELDS)
+    if rmc.status != "A" or "" in (rmc.date, rmc.time):
+        raise ValueError("it has no date")
+    return datetime.combine(rmc.date, rmc.time, UTC)
+
+
 def read_gga(sentence: bytes, max_hdop: float) -> Gga:
     """Raises `ValueError`, with the cause, if the sentence is not to be used."""
-    try:
-        content, talker, kind, fields, checksum = get_parts(sentence)
-        gga = NMEAMessage(talker, kind, GET, payload=fields[:_FIELDS])  # makers differ in the later ones
-    except (NMEAMessageError, NMEAParseError, NMEATypeError):
-        gga = None
-    if gga is None or len(fields) < _FIELDS or checksum.upper() != calc_checksum(content):
-        raise ValueError("its sentence is damaged")
+    gga = _parsed(sentence, _FIELDS)
     if gga.quality not in MEASURED:
         raise ValueError(_NOT_MEASURED.get(gga.quality, f"its fix has the unknown quality {gga.quality!r}"))
     if "" in (gga.numSV, gga.HDOP):
@@ -105,7 +119,8 @@ class Receiver:
         self.port, self._clock = port, clock
         self._interval_s, self._max_hdop = config.told.sheet.gps.interval_s, config.devices.gps_max_hdop
         self._project = from_degrees(config.crs, config.told.box).transform
-        self._box = config.told.box
+        self._box, self._start_s = config.told.box, config.start.timestamp()
+        self._epoch_s: float | None = None  # Unix time less the timer, by the last `RMC`
         self.freshness = Freshness(config)
         self._fixes: list[Fix] = []
         self._due_s = -math.inf
@@ -114,7 +129,10 @@ class Receiver:
 
     def read(self) -> None:
         for sentence in self.port.read():
-            if sentence[3:7] == b"GGA,":
+            if sentence[3:7] == b"RMC,":
+                with suppress(ValueError):
+                    self._epoch_s = read_rmc(sentence).timestamp() - self._clock.timer_s()
+            elif sentence[3:7] == b"GGA,":
                 timer_s = self._clock.timer_s()
                 try:
                     self._consider(timer_s, read_gga(sentence, self._max_hdop))
@@ -134,7 +152,15 @@ class Receiver:
         if timer_s >= self._due_s:
             if problem:
                 raise ValueError(problem)
-            self._take(Fix(timer_s, *self._project(gga.lon, gga.lat)))
+            x, y = self._project(gga.lon, gga.lat)
+            self._take(Fix(timer_s, x, y, self._sky_s(timer_s)))
+
+    def _sky_s(self, timer_s: float) -> float | None:
+        """`RMC` gives the day, and the promptest `GGA` the time of it."""
+        if self._epoch_s is None or self.freshness.midnight_s is None:
+            return None
+        late_s = math.remainder(-self.freshness.midnight_s - self._epoch_s, DAY_S)
+        return timer_s + self._epoch_s + late_s - self._start_s if abs(late_s) < _DATE_S else None
 
     def _take(self, fix: Fix) -> None:
         if not math.isfinite(fix.x + fix.y):

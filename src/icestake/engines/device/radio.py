@@ -19,6 +19,7 @@ from icestake.stake.radio.answers import LATE_ANSWERS
 HOUR_S = 3600.0
 MOST_FRAMES = 4096  # kept for one wake
 MOST_VOLTS = 1000.0
+MOST_UNCOUNTED = 3  # lines of `ALLOW` without any count, after which a radio is given an address that nobody ranges
 MOST_OVERTAKING = 256  # counts of answers that may arrive ahead of an earlier one
 
 log = logging.getLogger(__name__)
@@ -75,7 +76,10 @@ class Radio:
     def __init__(self, port: Port, config: StakeConfig, clock: Clock, signer: Signer | None = None) -> None:
         self.port, self._clock, self._sheet, self._signer = port, clock, config.sheet, signer or Signer()
         self._survey = config.survey
-        self._address = f"{ranging_address(address(config.id), config.survey):012x}"
+        own = ranging_address(address(config.id), config.survey)
+        self._address, self._unlisted = f"{own:012x}", f"{own ^ 0xFFFFFFFFFFFF:012x}"
+        self.must_count = False  # its answers, or give none
+        self._allowances = 0  # lines of `ALLOW` so far
         self.meter = Meter(config.sheet.radio.budget_bytes_per_hour)
         self._frames: deque[Frame] = deque(maxlen=MOST_FRAMES)
         self._number = secrets.randbits(32)  # so that an answer to an earlier life is not taken for one to this
@@ -106,16 +110,21 @@ class Radio:
         """Whether it fails to count its answers. The stake then pays for those that it asks of others."""
         return self._sheet.ranging.answer_bytes > 0 and self._radios_count is None
 
+    @property
+    def is_barred(self) -> bool:
+        """From answering. It can still range those that count."""
+        return self.must_count and self.hides_answers and self._allowances >= MOST_UNCOUNTED
+
     def allow(self, answers: int) -> None:
         if each_bytes := self._sheet.ranging.answer_bytes:
             self._allowed = max(min(answers, self.meter.left_bytes(self._clock.timer_s()) // each_bytes), 0)
-            self._untold += self._allowed
+            self._untold, self._allowances = self._untold + self._allowed, self._allowances + 1
             self.port.write(pack("ALLOW", self._allowed))
 
     def greet(self) -> None:
         """Tells a radio that may have been reset who it is. One that stalled must not get a backlog to send."""
         self.port.discard_unsent()
-        self.port.write(pack("ADDR", self._address))
+        self.port.write(pack("ADDR", self._unlisted if self.is_barred else self._address))
         self.is_holding = self.is_asleep = self.has_called = False
         self._is_greeted, self.greeted_s = True, self._clock.timer_s()
 
@@ -168,15 +177,14 @@ class Radio:
         return self._results
 
     def send(self, payload: bytes, is_dated: bool = True) -> None:
-        frame = self._signer.sign(
-            payload, self.dating.period(self._clock.timer_s()) if self.dating and is_dated else None
-        )
+        own = Frame(self._clock.timer_s(), payload)
+        frame = self._signer.sign(payload, self.dating.period_to_sign(own) if self.dating and is_dated else None)
         self._hand_over(len(payload) + self._sheet.radio.frame_overhead_bytes, "SEND", frame.hex())
 
     def _may_pass(self, signed: bytes, frame: Frame) -> bool:
         if not (dating := self.dating):
             return True
-        return self._signer.is_current(signed, dating.period(frame.t_s)) or dating.is_harmless(frame)
+        return self._signer.is_current(signed, dating.periods_to_take(frame)) or dating.is_harmless(frame)
 
     def _hand_over(self, size_bytes: int, *fields: object) -> bool:
         if is_allowed := self.port.is_open and self.meter.allows(self._clock.timer_s(), size_bytes):
@@ -217,7 +225,7 @@ class Radio:
                 if not 0 <= (count := int(digits)) < 1 << 32:
                     raise ValueError("its count is impossible")
                 self._take_count(count)
-            case ["READY", own] if own.lower() == self._address:
+            case ["READY", own] if own.lower() in (self._address, self._unlisted):
                 self._is_greeted = False
             case ["ASLEEP"]:
                 self.is_asleep = self.is_holding

@@ -28,8 +28,9 @@ from icestake.engines.device.rest import Rest
 from icestake.engines.device.start import Start
 from icestake.engines.device.status import Status
 from icestake.engines.device.trickle import PIECES
-from icestake.engines.device.updates import PROBLEMS_FILE, Updates
+from icestake.engines.device.updates import PROBLEMS_FILE, SPARE_FOLDER, Updates
 from icestake.engines.device.upkeep import first_listener, put_back
+from icestake.engines.device.vetting import vet
 from icestake.engines.secret import Signer
 from icestake.office.spool import RECEIPTS_FOLDER
 from icestake.stake.clock import logbook
@@ -52,12 +53,14 @@ def run(path: Path, speedup: float | None = None, publish: Publish | None = None
     clock = Clock(config.start, speedup or config.devices.speedup)
     inboxes = [Path(config.devices.uplink) / RECEIPTS_FOLDER] if config.devices.uplink else []
     outbox = Path(config.devices.uplink) / PROBLEMS_FILE if config.devices.uplink else None
-    updates = Updates(partial(load_config, path), clock, inboxes, outbox)
+    config.read_secret()  # a faulty one is named first
+    is_vetted = vet(config, path, clock.speedup)
+    updates = Updates(partial(load_config, path), clock, inboxes, outbox, path.parent / SPARE_FOLDER)
     for changes in itertools.count():
-        _run_until_changed(updates, clock, publish, is_warm=changes > 0)
+        _run_until_changed(updates, clock, publish, is_vetted, is_warm=changes > 0)
 
 
-def _run_until_changed(updates: Updates, clock: Clock, publish: Publish | None, is_warm: bool) -> None:
+def _run_until_changed(updates: Updates, clock: Clock, publish: Publish | None, is_vetted: bool, is_warm: bool) -> None:
     config, devices = updates.config, updates.config.devices
     secret = config.read_secret()
     with ExitStack() as stack:
@@ -79,6 +82,7 @@ def _run_until_changed(updates: Updates, clock: Clock, publish: Publish | None, 
         listener = first_listener(stack, config)
         signer = Signer(secret, disk.path.with_suffix(".heard"))
         radio = Radio(radio_port, config.told, clock, signer)
+        radio.must_count = is_vetted
         station = Station(config, clock, radio, receiver, listener, altimeter)
         station.upkeep = partial(put_back, stack, config, disk)
         station.count_syncs = lambda: disk.syncs

@@ -82,7 +82,8 @@ class Status:
         is_mute = timer_s - radio.answered_s > _MUTE_ROUNDS * self._told.round_s
         problems = {"radio": radio.port.problem or ("it does not answer; check its baud rate" if is_mute else None)}
         if radio.hides_answers and not problems["radio"] and self._wakes > 1:
-            problems["radio"] = "it does not count its answers to ranging, so they may pass the budget"
+            so = "it may give none; see ranging.answer_bytes" if radio.is_barred else "they may pass the budget"
+            problems["radio"] = f"it does not count its answers to ranging, so {so}"
         if radio.unsigned >= _MOST_UNSIGNED and not problems["radio"]:
             problems["radio"] = "no frame that it hears is signed with this stake's secret; compare it with the fleet's"
         if self._altimeter:

@@ -17,12 +17,13 @@ from icestake.engines.device.handover import Handover
 from icestake.engines.device.notice import MOST_BYTES, NONE, RELEASE, SUFFIX, Changes, verify
 from icestake.engines.device.trickle import Trickle, digest
 from icestake.errors import UserError
-from icestake.files import listed, write_whole
+from icestake.files import listed, make_folder, write_whole
 from icestake.stake.model import model_of
 from icestake.stake.ports import ADDRESS_BYTES, DAY_S, Frame, address
 from icestake.stake.radio import wire
 
 PROBLEMS_FILE = "problems.txt"  # in a gateway's uplink folder
+SPARE_FOLDER = "notices"  # beside a stake's file, so that the file does not outlast the changes to it
 
 log = logging.getLogger(__name__)
 
@@ -34,16 +35,24 @@ def _stranger(payload: bytes, seed: int) -> bytes:
 
 
 class Updates:
-    """`load` gives the device's config with some changes made. A gateway lists its problems in `outbox`."""
+    """`load` gives the device's config with some changes made. A gateway lists its problems in `outbox`.
+
+    The notice is stored beside the disk, and again in the folder `spare`.
+    """
 
     def __init__(
-        self, load: Callable[[Changes], Config], clock: Clock, inboxes: Sequence[Path] = (), outbox: Path | None = None
+        self,
+        load: Callable[[Changes], Config],
+        clock: Clock,
+        inboxes: Sequence[Path] = (),
+        outbox: Path | None = None,
+        spare: Path | None = None,
     ) -> None:
         self._load, self._clock, self._outbox = load, clock, outbox
         self.config = config = load({})
         self._key = bytes.fromhex(config.office_key or "")
         self._path = config.disk.with_suffix(SUFFIX)
-        self._inboxes = [self._path.parent, *inboxes]
+        self._inboxes, self._spare = [self._path.parent, *inboxes], spare
         for folder in inboxes:
             with suppress(OSError):  # the stake reports a folder that it cannot write in
                 folder.mkdir(parents=True, exist_ok=True)
@@ -52,6 +61,7 @@ class Updates:
         self._handover = Handover(config, clock, self._release)
         self.lead_s = 0.0  # of the survey's time over the clock, once a stake knows it
         self._booted_s, self._in_force_path, self._in_force = clock.timer_s(), self._path.with_suffix(".in-force"), b""
+        self._restore()
         with suppress(OSError):
             self._in_force = self._in_force_path.read_bytes()
         self._changes: Changes = {}
@@ -88,6 +98,7 @@ class Updates:
         if not self._key:
             return False
         self._note_in_force()
+        self._keep_spare()
         before, changes = self.config, dict(self._trickle.notice.changes_at(self._agreed_s()))
         self._change_release(str(changes.pop(RELEASE, self._handover.first)))
         if changes != self._changes:
@@ -161,6 +172,25 @@ class Updates:
                 self._note("disk", "")
             except OSError as error:
                 self._note("disk", f"it cannot store its notice, and will ask for it again: {error.strerror}")
+
+    def _keep_spare(self) -> None:
+        if not (self._spare and self._trickle.notice.number):
+            return
+        try:
+            for path, signed in (self._path, self._trickle.notice.signed), (self._in_force_path, self._in_force):
+                if not (copy := self._spare / path.name).exists() or copy.read_bytes() != signed:
+                    make_folder(self._spare)
+                    write_whole(copy, signed)
+            self._note("spare", "")
+        except OSError as error:
+            self._note("spare", f"it cannot keep a copy of its notice in {self._spare}: {error.strerror}")
+
+    def _restore(self) -> None:
+        if spare := self._spare:
+            with suppress(OSError, ValueError):
+                self._trickle.offer(verify((spare / self._path.name).read_bytes(), self._key))
+                make_folder(self._path.parent)
+                self._in_force = (spare / self._in_force_path.name).read_bytes()
 
     def _offer(self, path: Path, signed: bytes) -> None:
         """Raises `ValueError` if the file is neither taken nor merely an old one."""

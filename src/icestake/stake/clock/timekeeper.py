@@ -46,7 +46,7 @@ _OBJECTION_SIZES = {wire.SECTION_BYTES + size for size in objections.SIZES}
 _STEP_S = 0.005  # clock and timer are not read at quite the same moment
 
 
-def _is_statement(message: wire.Message) -> bool:
+def is_statement(message: wire.Message) -> bool:
     return len(message.body) in _STATEMENT_SIZES and message.body[0] == wire.TIME
 
 
@@ -208,10 +208,12 @@ class Timekeeper:
             self._dispute(set(messages).difference(kept), len(messages))
         return kept
 
-    def shows_if_wrong(self, message: wire.Message) -> bool:
-        """Whether `agreeing` would surely hold it back if it were of a far other time."""
-        ticks = math.remainder(message.tick - message.t_s / self._tick_s, wire.ALL_TICKS)
-        return bool(message.tick) and (abs(ticks) > 2 * NEAR_TICKS or _is_statement(message))
+    def dissents(self, message: wire.Message) -> bool:
+        return self._ticks_off(message) > TOLERANCE_TICKS
+
+    def is_far_off(self, message: wire.Message) -> bool:
+        """Whether `agreeing` will surely hold it back, and not slew to it."""
+        return self._ticks_off(message) > 2 * NEAR_TICKS
 
     def settle(self) -> bool:
         """True if another time has won. All that the stake holds in the old time is then void."""
@@ -287,6 +289,9 @@ class Timekeeper:
             estimate = wider._replace(age_s=age_s, slack_m=estimate.slack_m - spent_m)
         epoch = math.floor(max(self._least_epoch, self._epoch_from_s + self._timer_s))
         return estimate if epoch == estimate.epoch else estimate._replace(epoch=epoch)
+
+    def _ticks_off(self, message: wire.Message) -> float:
+        return abs(math.remainder(message.tick - message.t_s / self._tick_s, wire.ALL_TICKS)) if message.tick else 0.0
 
     def _far_s(self, true_s: float) -> float:
         """The error from which receivers overrule a time. Sound clocks drift less."""

@@ -34,7 +34,9 @@ class Supply(Enum):
 class Budget:
     """Bytes that a stake may hand to its radio, overhead and ranging included."""
 
-    def __init__(self, radio: RadioSheet, round_s: float, now_s: float, own_address: int = 0) -> None:
+    def __init__(
+        self, radio: RadioSheet, round_s: float, now_s: float, own_address: int = 0, head_start: bool = True
+    ) -> None:
         budget = radio.budget_bytes_per_hour
         one_round = budget * round_s / (WINDOW_S + round_s)  # the depth that one round's refill exactly fills
         one_frame = min(max(radio.max_frame_bytes, LONGEST_MESSAGE_BYTES), 0.75 * budget)
@@ -42,7 +44,8 @@ class Budget:
         self.bytes_per_s = (budget - self.depth) / WINDOW_S
         # With long rounds the cold start outlasts the first hour, and a rush would only starve its middle.
         self._rush_bytes_per_s = max(self.bytes_per_s, min(RUSH_FACTOR * self.bytes_per_s, self.depth / (2 * round_s)))
-        self._peak = (self._rush_bytes_per_s - self.bytes_per_s) * RUSH_S  # of the head start
+        self._peak = (self._rush_bytes_per_s - self.bytes_per_s) * RUSH_S * head_start
+        self._flat_from_s = WINDOW_S if head_start else -math.inf
         self._level, self._most = 0.0, math.inf
         self.is_needed = False  # for readings that are at risk, so nothing is set aside or left over
         self.is_saving = False  # for a frame of the survey's, so nothing is left over for the uplink
@@ -123,7 +126,7 @@ class Budget:
         An hour that starts with a full bucket then has its flat refill plus the lead at its end. From the first
         hour's end on, that is the depth. An hour that ends earlier began before zero, and has only the refill so far.
         """
-        if now_s >= WINDOW_S:
+        if now_s >= self._flat_from_s:
             return self.depth
         rushed = max(min(now_s / RUSH_S, (WINDOW_S - now_s) / (WINDOW_S - RUSH_S)), 0.0)
         return self.depth * min(max(now_s / FILLED_S, 0.0), 1.0) + self._peak * rushed
