@@ -374,3 +374,10 @@ def test_a_stake_that_loses_every_copy_of_its_notice_while_cut_off_keeps_the_set
     next(fleet.glob("S1/*.notice")).unlink()
     expect_failure(request, "it has the inputs of a new stake in a fleet that has had no notice")
     assert converse(clock, 1, Updates(load, clock)) == [{BOUND: 6}]
+
+
+def test_the_office_judges_by_the_worst_radios_that_stakes_were_told_of(fleet):
+    for changes in ["radio.range_m=70", "ranging.sigma_m=0.5"], ["radio.range_m=120", "ranging.sigma_m=0.1"]:
+        assert settings(fleet, *changes, "--collected").exit_code == 0
+    sheet = load_scenario(fleet / "scenario.toml").sheet
+    assert (sheet.link_range_m, sheet.radio.range_m, sheet.ranging.sigma_m) == (70, 120, 0.5)

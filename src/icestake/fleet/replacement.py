@@ -24,7 +24,8 @@ def stake_text(source: str, stake_id: str, devices: Devices) -> str:
         return config_text(scenario, stake_id, devices)
     shared = tomllib.loads(read_bytes(sample).decode("utf-8-sig"))
     if own:
-        _refuse_outside(shared["box"], *planting_places(scenario)[scenario.stakes.index[stake_id]], stake_id)
+        x, y = planting_places(scenario)[scenario.stakes.index[stake_id]]
+        _refuse_outside(shared["box"], x, y, stake_id)
     usual = {key: value for key, value in shared["devices"].items() if sample == own or key not in ("gps", "uplink")}
     for key in "id", "altitude_m", "devices":
         del shared[key]

@@ -20,7 +20,7 @@ from icestake.errors import UserError
 from icestake.files import listed, write_whole
 from icestake.fleet.provision import PROVISIONED, STAKE_FILE
 from icestake.office.authority import KEY_FILE
-from icestake.stake.ports import StakeConfig
+from icestake.stake.ports import DataSheet, StakeConfig
 from icestake.stake.radio import air
 from icestake.stake.radio.budget import POOR_BYTES_PER_ROUND
 from icestake.stake.uplink.frames import refuse_small_frames
@@ -55,7 +55,7 @@ def issue(fleet: Path, changes: Changes, at: datetime | timedelta, is_collected:
         if len(notice.signed) > MOST_BYTES:
             raise UserError(f"so many changes take {len(notice.signed)} bytes, and a notice holds {MOST_BYTES}")
         try:
-            _raise_bound(fleet / SCENARIO_FILE, after.get(_BOUND, 0.0), config.told.sheet.terrain.max_speed_m_per_day)
+            _tell_office(fleet / SCENARIO_FILE, changed.sheet)
             write_whole(path := fleet / f"settings-{notice.number:04d}{SUFFIX}", notice.signed)
         except OSError as error:
             raise UserError(f"cannot write to {fleet}: {error.strerror}") from error
@@ -128,10 +128,18 @@ def _read(path: Path, public: bytes) -> Notice:
         raise UserError(f"{path}: {error}; put back a copy, such as any stake's") from error
 
 
-def _raise_bound(path: Path, bound_m_per_day: float, first_m_per_day: float) -> None:
-    """The office sweeps its bars at its scenario's speed bound, so that must be the highest that stakes were told."""
-    document = tomllib.loads(read_bytes(path).decode("utf-8-sig"))
-    told = document.setdefault("datasheet", {}).setdefault("terrain", {})
-    if bound_m_per_day > told.get("max_speed_m_per_day", first_m_per_day):
-        told["max_speed_m_per_day"] = float(bound_m_per_day)
+def _tell_office(path: Path, new: DataSheet) -> None:
+    """The office judges a whole season by its scenario, so that must allow for all that stakes were ever told."""
+    old, document = load_scenario(path, as_run=True).sheet, tomllib.loads(read_bytes(path).decode("utf-8-sig"))
+    highest = ("terrain", "max_speed_m_per_day"), ("radio", "range_m"), ("ranging", "sigma_m")
+    values = {
+        (table, key): value
+        for table, key in highest
+        if (value := getattr(getattr(new, table), key)) > getattr(getattr(old, table), key)
+    }
+    if new.link_range_m != old.link_range_m:
+        values["ranging", "range_m"] = min(old.link_range_m, new.link_range_m)
+    for (table, key), value in values.items():
+        document.setdefault("datasheet", {}).setdefault(table, {})[key] = float(value)
+    if values:
         write_whole(path, PROVISIONED + tomli_w.dumps(document).encode())
