@@ -248,10 +248,13 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 ## Readings, and stakes' disks
 
 - [A backup was copied over a running disk](readings/a-backup-copied-over-a-running-disk.md)
+- [A card that spoilt more than a block took synced readings](readings/a-card-spoilt-more-than-a-block.md)
 - [A commit whose sync failed came back](readings/failed-syncs.md)
 - [A cursor without memory](readings/a-cursor-without-memory.md)
+- [A dead stake's readings had one copy for 22 hours](readings/a-dead-stakes-readings-had-one-copy.md)
 - [A dense crowd on a slow channel lost readings to old disks and a wipe](readings/old-disks-on-a-slow-channel.md)
 - [A disk's slots had no checksum](readings/slots-had-no-checksum.md)
+- [A fleet was provisioned though it could take no readings](readings/rounds-too-short-for-readings.md)
 - [A hub could not refuse](readings/hubs-could-not-refuse.md)
 - [A keeper vouched for a failed sync, and an unreadable sector was never set aside](readings/failed-syncs-and-unreadable-sectors.md)
 - [A link with a full end kept pulling](readings/a-full-link-kept-pulling.md)
@@ -278,6 +281,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Logs were sized by the data sheet, whatever their links delivered](readings/measured-delivery.md)
 - [Normal points](readings/normal-points.md)
 - [One bad row discarded a whole disk](readings/damage-discarded-a-whole-disk.md)
+- [One link took all the room, and a restart began a refill again](readings/one-link-took-all-the-room.md)
 - [Readings that pile up](readings/readings-that-pile-up.md)
 - [Refilling lost disks](readings/refilling-lost-disks.md)
 - [Refills missed their time on a slow channel](readings/refills-on-a-slow-channel.md)
@@ -286,6 +290,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Second copies overfilled their keeper](readings/copies-overfilled-their-keeper.md)
 - [Spare copies of a lost stake's readings](readings/spares.md)
 - [Spares did not reach far enough](readings/spares-did-not-reach.md)
+- [Spares stopped at 25 hops, and in a single file after seven](readings/spares-died-in-a-single-file.md)
 - [SQLite, not locked, rather than a plain log](readings/sqlite-or-a-log.md)
 - [Submissions took all the air](readings/submissions-took-all-the-air.md)
 - [The receiver acknowledges](readings/who-acknowledges.md)
@@ -316,6 +321,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A full disk ended a host](hosts/a-full-disk-ended-a-host.md)
 - [A gap that filled itself released readings that no other machine had](hosts/a-gap-that-filled-itself-was-released.md)
 - [A host starts before it has read its history](hosts/starting-before-the-history-is-read.md)
+- [A host that had lost RUN asked for its disks' room again](hosts/room-was-asked-for-twice.md)
 - [A host that was run again overwrote its saved disks](hosts/rerun-overwrote-the-dump.md)
 - [A host through a season: collections, restarts and waiting clients](hosts/a-host-through-a-season.md)
 - [A host without a stderr died at once](hosts/a-host-without-stderr.md)
@@ -343,6 +349,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A second stall starved some slots](hosts/a-second-stall-starved-some-slots.md)
 - [A submission that was called saved was dropped](hosts/a-saved-submission-was-dropped.md)
 - [A submission was confirmed on too few copies](hosts/submissions-on-too-few-copies.md)
+- [A waiting `retire` undid a replacement](hosts/a-waiting-retire-undid-a-replacement.md)
 - [After an upgrade a host refused its own folder](hosts/upgrade-refused-its-own-folder.md)
 - [After an upgrade a host refused the scenario of its own run](hosts/a-run-whose-scenario-is-now-refused.md)
 - [An empty host opened its ground before it had its readings back](hosts/an-empty-host-opened-its-ground.md)
@@ -380,6 +387,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Refusals whose outcome was open](hosts/refusals-whose-outcome-was-open.md)
 - [Retired hosts that reached only each other went on granting keys](hosts/ousted-hosts-granted-keys.md)
 - [Retirements, racks and reboots under client load](hosts/hosts-retired-under-load.md)
+- [Stand-ins kept their copies for good](hosts/stand-ins-kept-their-copies.md)
 - [The disks that a stop saved were trusted too little, and too long](hosts/disks-saved-at-a-stop.md)
 - [The refusal of a key rested on mere votes](hosts/a-refusal-rested-on-mere-votes.md)
 - [Two machines ran one host's stakes](hosts/two-machines-ran-one-hosts-stakes.md)
@@ -447,6 +455,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 ## Crevasses
 
 - [`opening` beside replanted stakes never cleared](crevasses/gaps-beside-replanted-stakes.md)
+- [A bar trusted stakes that a crew may have moved](crevasses/a-bar-trusted-its-stakes.md)
 - [A briefing denied a gap that stakes had reported](crevasses/a-briefing-denied-a-gap.md)
 - [A crevasse followed its stakes, and not the ice](crevasses/replanting-carried-a-crevasse-away.md)
 - [A crevasse that opened during an outage was never listed](crevasses/a-crevasse-from-an-outage.md)
@@ -461,9 +470,11 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A gap that tears its links, on the central map](crevasses/a-torn-gap-on-the-central-map.md)
 - [A gap that tore most links was not listed](crevasses/gaps-that-tear-links.md)
 - [A host with no second machine saw no new crevasse](crevasses/lone-host-saw-no-crevasse.md)
+- [A late reading changed the past](crevasses/a-late-reading-changed-the-past.md)
 - [A link's opening rate and its interval](crevasses/link-rates.md)
 - [A log that stops across a line](crevasses/a-log-that-stops-across-a-line.md)
 - [A lost host's folder took away the bar of a gap on its border](crevasses/a-lost-folder-took-a-bar-away.md)
+- [A mistyped tape became a link's bias](crevasses/a-mistyped-tape-became-a-bias.md)
 - [A new crevasse was not listed long past the record's end](crevasses/crevasses-went-unlisted-past-the-end.md)
 - [A new hole was taken for ice](crevasses/a-new-hole-was-taken-for-ice.md)
 - [A replaced machine erased a crevasse](crevasses/replaced-host-erased-a-crevasse.md)
@@ -477,6 +488,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [False `opening` alarms in crowds](crevasses/false-openings-in-crowds.md)
 - [False `opening` alarms piled up on real velocities](crevasses/false-openings-on-rough-ice.md)
 - [Finding crevasses](crevasses/crevasse-detection.md)
+- [Gaps of a metre that no step showed were clear](crevasses/no-gap-of-a-metre-is-clear.md)
 - [Gaps that the central map left clear](crevasses/gaps-in-slow-logs.md)
 - [Gaps whose banks slide, or that step twice](crevasses/gaps-that-slide-or-step-twice.md)
 - [Ground stayed clear until a detector recognised a crevasse](crevasses/close-on-evidence.md)
@@ -503,6 +515,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A backup revived a withdrawn inspection](routes/a-backup-revived-an-inspection.md)
 - [A corrected outline was ignored](routes/a-corrected-outline-was-ignored.md)
 - [A dead network was shown as sound](routes/dead-network-shown-as-sound.md)
+- [A dead stake's bar grew all season](routes/a-dead-stakes-bar-grew-all-season.md)
 - [A dead survey still gave routes, and a killed run was "usable now"](routes/routes-from-a-dead-survey.md)
 - [A lasting route skipped rounds](routes/a-lasting-route-skipped-rounds.md)
 - [A list of booleans crashed `--avoid`](routes/a-list-of-booleans-crashed-avoid.md)
@@ -511,6 +524,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A renamed no-go file skipped its checks](routes/a-renamed-file-skipped-its-checks.md)
 - [A replanted neighbour carried a vanished stake's zone away](routes/replanting-carried-a-vanished-stake-away.md)
 - [A route depended on the order of the folders](routes/folders-with-different-ground.md)
+- [A stake that could be anywhere stood on clear ground](routes/a-stake-that-could-be-anywhere.md)
 - [A time far past the record](routes/a-time-far-past-the-record.md)
 - [A watched page that was left in the past took no news](routes/a-page-left-in-the-past-took-no-news.md)
 - [An export over an open GeoPackage kept the old zones](routes/export-over-an-open-geopackage.md)
@@ -522,6 +536,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Ground was closed for no reason](routes/closed-for-no-reason.md)
 - [Hazards ended at the survey's box](routes/hazards-beyond-the-box.md)
 - [Hazards that no region shows](routes/ground-and-hazards.md)
+- [Inspections that outlived their evidence](routes/inspections-that-outlived-their-evidence.md)
 - [Keeping the field tools' work](routes/keeping-the-field-tools-work.md)
 - [Lines of no length](routes/lines-of-no-length.md)
 - [No-go areas that GDAL skips](routes/shapes-that-gdal-skips.md)
@@ -580,6 +595,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [`import` trusted whatever SQLite made of a copied disk](office/fetched-disks-were-trusted.md)
 - [A buffered GGA sentence passed for a new fix](office/buffered-gga-sentences.md)
 - [A byte-order mark changed the secret](office/a-secret-with-a-byte-order-mark.md)
+- [A disk that 0.9.0 took back never imported whole](office/a-disk-that-was-taken-back.md)
 - [A fleet and a long run, as their users meet them](office/fleets-and-long-runs-as-users-meet-them.md)
 - [A fleet had no secret unless one was asked for](office/fleets-had-no-secret.md)
 - [A hung receiver's sentence passed for current](office/a-hung-receiver.md)
@@ -587,6 +603,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A real stake's first start needed 410 MB](office/memory-of-the-first-start.md)
 - [A replacement took no notice](office/a-replacement-took-no-notice.md)
 - [A restored folder gave a notice's number twice](office/a-restored-folder-reused-a-number.md)
+- [A restored office never got its readings again](office/a-restored-office-lost-readings.md)
 - [A restored office routed over a known gap](office/renewals-named-no-news.md)
 - [A resumed real stake took old frames for news](office/old-frames-after-a-pause.md)
 - [A second notice before the start dropped the first](office/notices-before-the-start.md)

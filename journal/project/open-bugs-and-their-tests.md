@@ -49,7 +49,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K33, K133 | no secret, or a stolen one | `though_its_only_beacon_lies` | receipts on air |
 | K35, K136 | unauthenticated ranging | none | |
 | K29 | a season's storm | none | |
-| K129 | copies are never pruned | `stood_in_during_a_partition` | |
+| K129's rest | a log's three copies only grow | none | |
 | K130's rest | `run` on a full disk | none | |
 | K131 | `check`'s memory | none | |
 | outside-24 | `kept/` hides damage | `with_kept_as_without` | |

@@ -101,6 +101,25 @@ def test_most_of_the_machines_are_retired_only_on_the_operators_word_that_they_a
         assert len(world.checker.granted) == 3
 
 
+def test_a_retire_that_is_still_waiting_does_not_undo_a_later_replacement():
+    with simulation(1, 5) as world:
+        world.has_clients = False
+        world.run(3)
+        world.members[4].kill(math.inf)
+        asked = world.members[0]
+        for _ in range(30):
+            asked.host.membership.retire(77, [4], False)
+            world.run(0.5)
+        assert asked.network.retired == {4}
+        world.members[4] = new = world.add_spare(4)
+        finish(world, "replace", {4: new.address}, are_off=True)
+        new.kill(math.inf)
+        world.run(10)
+        with pytest.raises(UserError, match="another command"):
+            asked.host.membership.retire(77, [4], False)
+        assert not asked.network.retired
+
+
 def test_a_host_is_replaced_while_another_is_dead_and_keys_go_on():
     with simulation(1, 7) as world:
         world.run(3)

@@ -9,22 +9,6 @@ from tests.engines.host.idempotency.test_quorum import World
 from tests.open_bugs.marks import expect_failure
 
 
-def test_the_copies_that_stood_in_during_a_partition_are_dropped_after_it(request):
-    with simulation(1, 24) as world:
-        world.has_clients, copies = False, []
-        for cuts in ([], [Cut({each.address[:2] for each in world.members[:9]}, math.inf)], []):
-            world.wire.cuts = cuts
-            world.run(3)
-            for machine in world.members:
-                machine.running().acknowledge(Reading(machine.index, 0, world.wire.now_s, 1.0))
-            world.run(60)
-            copies.append(sum(len(machine.host.mirror._logs) for machine in world.members))
-    before, during, after = copies
-    assert during > before
-    expect_failure(request, "no copy of a log is ever deleted")
-    assert after < during
-
-
 def test_some_new_keys_are_granted_after_a_power_cut_that_one_host_of_twelve_does_not_survive(tmp_path, request):
     world = World(tmp_path, 12)
     request.addfinalizer(lambda: [each.close() for each in world.keys.values()])

@@ -250,6 +250,10 @@ class AckLog:
     def close(self) -> None:
         os.close(self._fd)
 
+    def delete(self) -> None:
+        self._path.unlink(missing_ok=True)
+        self.close()
+
     def _mended(self, count: int, start: int) -> bytes:
         """Takes the offset of an entry. Gives nothing in a gap."""
         if start < self.size and not self.gap_end(start):

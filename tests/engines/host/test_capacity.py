@@ -1,7 +1,10 @@
+import time
+
 import pytest
 
 from icestake.engines import machine
 from icestake.engines.host import capacity
+from icestake.engines.host.share import Share
 from icestake.engines.processes import run_processes
 from icestake.errors import UserError
 from tests.engines.host.support import line
@@ -22,6 +25,15 @@ def test_a_small_control_group_is_refused_before_anything_starts(tmp_path, monke
     with pytest.raises(UserError, match=rf"(?s)too small for 200 stake.*{cause}.*--engine sim.*icestake host"):
         run_processes(make(tmp_path / "scenario", line(200)), tmp_path / "run")
     assert not (tmp_path / "run").exists()
+
+
+def test_a_host_that_kept_its_disks_needs_room_beside_them_only_for_the_rest_of_the_run(tmp_path):
+    scenario = make(tmp_path / "scenario", line(200), duration_s=6e6)
+    share = Share(scenario, tmp_path / "run", 1.0, time.time() - 5.4e6, data=tmp_path / "data")
+    (empty,) = capacity._disk_needs(share)
+    (tmp_path / "data" / "icestake-0123-host0").mkdir(parents=True)
+    (kept,) = capacity._disk_needs(share)
+    assert kept.needed < 0.7 * empty.needed
 
 
 def test_a_small_disk_is_refused(tmp_path):

@@ -67,9 +67,11 @@ def _needs(share: Share) -> Iterator[Need]:
 
 def _disk_needs(share: Share) -> Iterator[Need]:
     rounds = share.scenario.rounds
+    has_disks = share.data and any(share.data.glob(f"icestake-*-host{share.index}"))
+    rounds_held = min(max(share.now_s() // share.scenario.round_s, 0), rounds) if has_disks else 0
     wanted = (
         (share.out, rounds * _RECORD_BYTES_PER_ROUND),
-        (share.data or share.out, _DISK_BYTES + rounds * _DISK_BYTES_PER_ROUND),
+        (share.data or share.out, _DISK_BYTES + int(rounds - rounds_held) * _DISK_BYTES_PER_ROUND),
     )
     by_device: dict[int, tuple[Path, int]] = {}
     for folder, bytes_per_stake in wanted:

@@ -28,6 +28,7 @@ _MOST_CALLS, _MOST_NAMED = 64, 20
 class _Call:
     begun_s: float
     settled: dict[int, int] = field(default_factory=dict)  # the digest of the roster under which each host said so
+    has_stood: bool = False  # what it asks for has been in the roster
 
 
 class Membership:
@@ -47,6 +48,7 @@ class Membership:
                 return {"waiting": f"{hindrance}; no host is retired yet"}
             if not network.retire(gone):
                 return {"waiting": "this host cannot write to its disks; no host is retired yet"}
+        call.has_stood = True
         living = set(range(len(network.hosts))) - network.retired
         busy = [host for host in living - {network.index} if call.settled.get(host) != network.members.digest]
         for host in busy:
@@ -67,6 +69,7 @@ class Membership:
                 return {"waiting": f"{hindrance}; no host is replaced yet"}
             if not network.amend(moves):
                 return {"waiting": "this host cannot write to its disks; no host is replaced yet"}
+        call.has_stood = True
         for host in places.keys() - {network.index}:
             network.send(host, Kind.PING)
         if absent := [host for host in places if host != network.index and network.silent_s(host) > ROLL_CALL_S]:
@@ -95,6 +98,8 @@ class Membership:
             {change.host for change in changes},
             Members(network.members.listed, network.roster.changes | changes),
         )
+        if call.has_stood:
+            raise UserError(f"another command has since retired or replaced host {_named(named)}, and that stands")
         self._refuse_slips(named, after)
         if running := [host for host in named if self._unheard_s(host) < min(age_s - _IN_FLIGHT_S, ROLL_CALL_S)]:
             raise UserError(f"host {_named(running)} still answers; stop it first")

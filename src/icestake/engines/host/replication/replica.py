@@ -5,7 +5,8 @@ acknowledgement is released, to the record and to clients, once both say that th
 or closer buddies do only when no other host has answered a search, and for a client never those of one rack alone.
 When a host starts a new life, whoever holds its earlier logs offers them back, and their readings return to the stakes.
 While a host is not heard, whoever holds its logs keeps them on other machines in its stead. Those are among a few
-that all holders agree on, since each new holder does the same.
+that all holders agree on, since each new holder does the same. Such a stand-in drops its copy once the log's own host
+says that it and its usual buddies have it all.
 A damaged part of a log is passed over, and whoever lacks it keeps asking the log's other holders.
 Logs are read a piece at a time, so memory does not grow with them.
 """
@@ -18,6 +19,7 @@ import time
 from collections.abc import Callable, Container, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import NamedTuple
 
 from icestake.engines.host.replication.placement import Keepers
 from icestake.engines.host.transport.network import Network
@@ -41,6 +43,7 @@ _FIRST_LOTS, _LATER_LOTS = 16, 2  # of that size go back to the stakes: before t
 _SILENT_BEATS = 5
 _UNREACHABLE_S = 10.0  # until then a silent host may only have stalled, and a submitted reading waits for it
 _FREE_STAND_INS, _MOST_BACKOFF_S = 4, 60.0  # each one beyond those puts off the next by another such silence
+_SPARE_S = 30.0  # a copy that nobody has offered for so long may be spare. No packet about it is still on its way
 _WANT_AGAIN_S, _WANTS_AT_ONCE = 0.25, 16
 _MENDING_S = 2.0  # after this long a gap may be in every copy, and is asked for less often
 
@@ -80,6 +83,13 @@ class _Damage:
     given_up: frozenset[int] = frozenset()  # their ends
 
 
+class _Idle(NamedTuple):
+    """A copy of another host's log, since it was last offered or asked about."""
+
+    since_s: float
+    question: bytes = b""  # that a `DROP` must repeat
+
+
 class Mirror:
     def __init__(
         self,
@@ -116,6 +126,9 @@ class Mirror:
         self._copied = 0  # how much of this life's log another machine is known to hold
         self._waiting_s: dict[int, float] = {}  # since when each machine has taken nothing that it was offered
         self._damage: dict[Name, _Damage] = {}
+        self._idle: dict[Name, _Idle] = {}
+        self._lent: set[Name] = set()  # to a reader, which may not be done with them
+        self._behind: set[int] = set()  # the machines that lacked some of what this turn had to offer
         self._passed_over: list[tuple[Name, range]] = []  # gaps whose entries were not released in their turn
         self._looks = self._read_through()
         self._is_failing = False
@@ -134,6 +147,7 @@ class Mirror:
         self._keepers_of(network.index)
         network.handlers |= {Kind.OFFER: self._offered, Kind.HAVE: self._has}
         network.handlers |= {Kind.GAP: self._told_of_gap, Kind.WANT: self._wanted}
+        network.handlers |= {Kind.SPARE: self._asked_if_spare, Kind.DROP: self._told_to_drop}
         network.on_new_life = self._forget
 
     @property
@@ -231,7 +245,7 @@ class Mirror:
         except OSError as error:
             self._fail(error)
         self._release_what_is_kept()
-        takers = {self._network.index: self._takers(self._network.index)}
+        takers, self._behind = {self._network.index: self._takers(self._network.index)}, set()
         for name, held in self._logs.items():
             if held.host == self._network.index or self._is_lost(held.host):
                 if held.host not in takers:
@@ -241,6 +255,9 @@ class Mirror:
             elif self._is_heard(held.host) and self._is_owed_back(held):
                 self._offer(held.host, name)
         self._searches = {owner: search for owner, search in self._searches.items() if owner in takers}
+        self._waiting_s = {host: since_s for host, since_s in self._waiting_s.items() if host in self._behind}
+        for host, name in [key for key in self._streams if key[1][0] not in takers and key[0] != key[1][0]]:
+            del self._streams[host, name]  # the log's own host is back, so that copy may be dropped
 
     def keepers(self) -> set[int]:
         """The hosts that are likely to hold this one's logs, as its buddies or in its stead."""
@@ -284,6 +301,7 @@ class Mirror:
     def lots_of(self, hosts: Container[int]) -> Iterator[list[Ack]]:
         """The entries of these hosts' logs."""
         logs = [held for held in self._logs.values() if held.host in hosts]
+        self._lent.update((held.host, held.life) for held in logs)
         return (acks for held in logs for _, acks in held.pieces(lot_bytes=_LOOK_BYTES))
 
     def close(self) -> None:
@@ -314,6 +332,7 @@ class Mirror:
     def _look_after_logs(self) -> None:
         if self._clock() >= self._look_s:
             self._look_s = self._clock() + _LOOK_EVERY_S
+            self._ask_if_spare()
             try:
                 for held in self._logs.values():
                     held.keep_in_place()
@@ -321,6 +340,41 @@ class Mirror:
             except OSError as error:
                 self._looks = self._read_through()
                 self._fail(error)
+
+    def _ask_if_spare(self) -> None:
+        network, now_s = self._network, self._clock()
+        for name, held in self._logs.items():
+            if held.host != network.index and now_s - self._idle.setdefault(name, _Idle(now_s)).since_s >= _SPARE_S:
+                usual = Keepers(network.hosts, held.host, held.host, network.retired).usual
+                self._idle[name] = _Idle(now_s, _SPAN.pack(*name, held.size, round(now_s - self._started_s)))
+                if network.index not in usual and self._is_heard(held.host):
+                    network.send(held.host, Kind.SPARE, self._idle[name].question)
+
+    def _asked_if_spare(self, host: int, body: bytes) -> None:
+        owner, life, size, _ = _SPAN.unpack(body)
+        if owner != self._network.index or not (held := self._logs.get(name := (owner, life))) or held.gaps:
+            return
+        usual = self._keepers_of(owner).usual
+        sizes = (
+            self._own.synced if held is self._own else held.size,
+            *(self._stream(keeper, name).sound_to(0) for keeper in usual),
+        )
+        if host not in usual and all(map(self._is_fit, usual)) and min(sizes) >= size:
+            self._streams.pop((host, name), None)
+            self._network.send(host, Kind.DROP, body)
+
+    def _told_to_drop(self, host: int, body: bytes) -> None:
+        name = _SPAN.unpack(body)[:2]
+        if name in self._idle and self._idle[name].question == body and name not in self._lent:
+            try:
+                self._logs[name].delete()
+            except OSError as error:
+                return self._fail(error)
+            del self._logs[name], self._idle[name]
+            self._damage.pop(name, None)
+            self._streams.pop((host, name), None)
+            self._owed_replies = {owed for owed in self._owed_replies if owed[1] != name}
+            self._looks = self._read_through()
 
     def _read_through(self) -> Iterator[None]:
         """Reads the logs over and over, a little in each step, so that damage is met while another copy is sound."""
@@ -425,7 +479,7 @@ class Mirror:
         return set(filter(self._is_heard, heirs))
 
     def _chosen(self, owner: int) -> list[int]:
-        """The best keepers that take copies. A copy stays for good, so the likelier hosts get time to answer first."""
+        """The best keepers that take copies. A copy is costly, so the likelier hosts get time to answer first."""
         keepers, now_s = self._keepers_of(owner), self._clock()
         if all(map(self._is_fit, keepers.usual)):
             self._searches.pop(owner, None)
@@ -502,6 +556,8 @@ class Mirror:
     def _offer(self, host: int, name: Name) -> None:
         held, now_s = self._logs[name], self._clock()
         stream = self._stream(host, name)
+        if stream.held < held.size:
+            self._behind.add(host)
         if stream.gaps and now_s - stream.refilled_s > _RETRY_S:  # each packet also draws a new list of them
             stream.refilled_s = now_s
             for gap in self._random.sample(stream.gaps, min(len(stream.gaps), _WANTS_AT_ONCE)):
@@ -594,6 +650,8 @@ class Mirror:
         self._waiting_s.pop(host, None)
 
     def _log(self, name: Name) -> AckLog:
+        """For an offer, whose sender will count on this copy."""
+        self._idle[name] = _Idle(self._clock())
         if name not in self._logs:
             self._logs[name] = AckLog(self._folder, *name)
             if name[0] == self._network.index:

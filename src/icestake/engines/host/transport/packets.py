@@ -39,6 +39,8 @@ class Kind(IntEnum):
     SETTLING = 19
     SETTLED = 20
     GOSSIP = 21
+    SPARE = 22
+    DROP = 23
 
 
 class Packet(NamedTuple):

@@ -1,0 +1,51 @@
+"""Copies that stood in for a host's keepers are dropped once those have the log again."""
+
+import math
+
+from benchmarks.cluster.run import simulation
+from benchmarks.cluster.wire import Cut
+from icestake.stake.ports import Reading
+from tests.engines.host.replication.test_replica import buddies, some_acks, world  # noqa: F401
+
+
+def test_the_copies_that_stood_in_during_a_partition_are_dropped_after_it():
+    with simulation(1, 24) as cluster:
+        cluster.has_clients, copies = False, []
+        for cuts in ([], [Cut({each.address[:2] for each in cluster.members[:9]}, math.inf)], []):
+            cluster.wire.cuts = cuts
+            cluster.run(3)
+            for machine in cluster.members:
+                machine.running().acknowledge(Reading(machine.index, 0, cluster.wire.now_s, 1.0))
+            cluster.run(60)
+            copies.append(sum(len(machine.host.mirror._logs) for machine in cluster.members))
+    before, during, after = copies
+    assert during > before
+    assert after == before
+
+
+def holders(machines, acks):
+    return {index for index, machine in machines.items() if list(machine.mirror.logged()) == acks}
+
+
+def test_a_stand_in_keeps_its_copy_only_while_it_is_needed_and_takes_it_again(world):  # noqa: F811
+    owner, acks = world.machines[2], []
+    for turn in range(2):
+        world.lose(lost := buddies(2)[0])
+        owner.mirror.add(more := some_acks(2, 50 * turn, 50))
+        acks += more
+        world.run(70)
+        assert owner.released == acks and len(holders(world.machines, acks)) >= 3
+        world.start(lost)
+        for _ in range(40):  # packets are lost
+            world.run(30)
+            assert len(held := holders(world.machines, acks)) >= 3
+            if held == {2, *buddies(2)}:
+                break
+        assert held == {2, *buddies(2)}
+
+
+def test_a_keeper_is_not_passed_over_for_an_offer_that_has_since_been_withdrawn(world):  # noqa: F811
+    mirror = world.machines[2].mirror
+    mirror._waiting_s[buddies(2)[0]] = world.now_s  # as for the log of a lost host, which has now returned
+    world.run(5)
+    assert mirror._chosen(2) == buddies(2)
