@@ -15,7 +15,7 @@ Entry: new
 
 **Fix.** One rule: each moment of a host is shown by a disk of its own, or lies in a silence. Only a disk, a retirement or the run's end closes one. Two silences that overlap are a doubt, unless both hosts' records are here. Three things feed that rule.
 
-- A host tells its neighbours and keepers of each sign, and they put the newest in their reports. A disk or record that is older than that shows nothing. No times are compared, so overload does not matter.
+- A host tells its neighbours and keepers of each sign, and they put the newest in their reports, as it does itself. A disk or record that is older than that shows nothing. No times are compared, so overload does not matter.
 - A life signs that it has logged an earlier life's record again. Without that, killing all hosts and cleaning `--data` would make any one later loss a doubt.
 - A host releases nothing, and calls its copies all gap, until it has once heard most machines and another rack. It signs that in its log, so later lives need not wait. So the time before a host's first trace needs no account.
 

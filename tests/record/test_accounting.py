@@ -136,3 +136,10 @@ def test_machines_that_are_lost_in_turn_leave_no_doubt(hosts, loss, is_clean):
         assert hosts.verdict() == "whole"
         hosts.run(ALL)
     assert hosts.verdict() == "whole"
+
+
+def test_a_host_that_has_only_begun_to_restart_is_no_second_loss(hosts, tmp_path):
+    hosts.end(ALL, is_clean=False)
+    hosts.lose(0, "both")
+    (tmp_path / "run1" / "disks" / "mirror" / "1-999.acks1").touch()
+    assert hosts.verdict() == "whole"

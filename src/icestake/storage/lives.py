@@ -57,7 +57,7 @@ class Trace(NamedTuple):
     """Of a life, outside its own log."""
 
     ran_s: float = math.inf  # when it is first known to have run
-    signed_s: float = -math.inf  # it told another host of a sign on its disk with this `reported_s`
+    signed_s: float = -math.inf  # a report says that it had a sign on its disk with this `reported_s`
 
     def __or__(self, other: "Trace") -> "Trace":
         return Trace(min(self.ran_s, other.ran_s), max(self.signed_s, other.signed_s))

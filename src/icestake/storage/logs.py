@@ -45,7 +45,8 @@ def read_logs(
     copies: dict[tuple[int, int], list[Path]] = defaultdict(list)
     for path in files:
         copies[ack_log.name_of(path)].append(path)
-    newest = {(path.parent, host): life for (host, life), paths in sorted(copies.items()) for path in paths}
+    begun = ((name, path) for name, paths in sorted(copies.items()) for path in paths if _size(path))
+    newest = {(path.parent, host): life for (host, life), path in begun}
     holed: list[tuple[tuple[int, int], list[range], list[str]]] = []
     made_up: dict[Name, list[tuple[int, Span]]] = defaultdict(list)  # gaps, by the life that logged them again
     for (host, life), paths in copies.items():
@@ -77,6 +78,12 @@ def read_logs(
             is_recorded = _covers(covered + spans().get(name, []), holes)
             if not (is_recorded or _is_accounted_for(own, name[1], recorded(name[0]))):
                 problems += flaws  # no other copy, later entry or row makes up for them
+
+
+def _size(path: Path) -> int:
+    with suppress(OSError):
+        return path.stat().st_size
+    return 0
 
 
 def _has_entry(path: Path, end: int, entry: Ack) -> bool:

@@ -47,7 +47,7 @@ class Health:
         self.address = share.hosts[share.index] if share.hosts else None
         self.generation = 0  # of the roster's change that gave this machine its place
         self.life = 0  # as its log is named, if it has one
-        self.heard: Sequence[tuple[int, int, float]] = ()  # other hosts' lives, and how far their signs went
+        self.heard: Sequence[tuple[int, int, float]] = ()  # hosts' lives, and how far their signs went
         self.saved_s = -math.inf  # how far the report on the disk goes
 
     def start(self, wait_s: float) -> None:

@@ -45,6 +45,7 @@ def test_a_stand_in_keeps_its_copy_only_while_it_is_needed_and_takes_it_again(wo
 
 
 def test_a_keeper_is_not_passed_over_for_an_offer_that_has_since_been_withdrawn(world):  # noqa: F811
+    world.run(3)
     mirror = world.machines[2].mirror
     mirror._waiting_s[buddies(2)[0]] = world.now_s  # as for the log of a lost host, which has now returned
     world.run(5)

@@ -183,7 +183,7 @@ class Acknowledgements:
 
     @property
     def heard(self) -> list[tuple[int, int, float]]:
-        """Other hosts' lives, and how far each has said that its signs go."""
+        """This life and other hosts', and how far each has said that its signs go."""
         return [(*name, signed_s) for name, signed_s in self._pulse.signed_s.items()] if self._pulse else []
 
     def await_others(self, is_in_touch: Callable[[], bool]) -> None:

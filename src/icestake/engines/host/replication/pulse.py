@@ -25,7 +25,7 @@ class Pulse:
         self._told: tuple[float, int] | None = None
         self._retired = frozenset[int]()
         self._heard = set[tuple[int, int]]()
-        self.signed_s: dict[tuple[int, int], float] = {}  # what each life of the other hosts has last told this one
+        self.signed_s: dict[tuple[int, int], float] = {}  # what this life, and each that it hears, has last told
         self._is_in_touch: Callable[[], bool] = lambda: True
         self._searched_bytes = 0  # of the earlier lives' logs
         network.handlers[Kind.BEAT] = self._was_told
@@ -53,8 +53,10 @@ class Pulse:
         self._heard = heard
         self._mirror.add_synced([*signs, sign(Sign.ALIVE, now_s, machine, reported_s)])
         self._told, self._retired = news, frozenset(network.retired)
-        for host, _ in heard if reported_s > -math.inf else ():
-            network.send(host, Kind.BEAT, _SIGNED.pack(reported_s))
+        if reported_s > -math.inf:
+            self.signed_s[network.index, network.life] = reported_s
+            for host, _ in heard:
+                network.send(host, Kind.BEAT, _SIGNED.pack(reported_s))
 
     def note_logged(self, recorded_s: Mapping[int, float]) -> bool:
         """Takes how far the record has each earlier life, once all its rows are in the logs. False if too soon."""
