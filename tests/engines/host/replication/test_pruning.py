@@ -38,7 +38,8 @@ def test_a_stand_in_keeps_its_copy_only_while_it_is_needed_and_takes_it_again(wo
         world.start(lost)
         for _ in range(40):  # packets are lost
             world.run(30)
-            assert len(held := holders(world.machines, acks)) >= 3
+            held = holders(world.machines, acks)
+            assert len(held) >= 3
             if held == {2, *buddies(2)}:
                 break
         assert held == {2, *buddies(2)}
