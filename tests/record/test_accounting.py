@@ -143,3 +143,6 @@ def test_a_host_that_has_only_begun_to_restart_is_no_second_loss(hosts, tmp_path
     hosts.lose(0, "both")
     (tmp_path / "run1" / "disks" / "mirror" / "1-999.acks1").touch()
     assert hosts.verdict() == "whole"
+    hosts._start(0)
+    next(hosts._logs(0).iterdir()).write_bytes(b"")
+    assert hosts.verdict() == "whole"

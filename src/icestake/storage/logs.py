@@ -59,7 +59,7 @@ def read_logs(
         if flaws:
             holed.append(((host, life), _holes(entries), flaws))
         lives[host, life] = LoggedLife(max(entries, default=0))
-        untouched = [path for path in at_home if newest[path.parent, host] == life]  # else it may have been given back
+        untouched = [path for path in at_home if newest.get((path.parent, host)) == life]  # so not given back
         for place, (end, ack) in enumerate(entries.items()):
             if gap := ack_log.gap_made_up(ack):
                 made_up[host, gap[0]].append((life, gap[1:]))
