@@ -25,7 +25,7 @@ Three staged seasons of 600 stakes on each ice, from `benchmarks/staged_seasons.
 | 8 errors | 0.8%, 79% | 3.6%, 54% | 0.2%, 63% |
 | 5.5, and the ground has grown in all | 2.7%, 71% | 8.4%, 75% | 1.7%, 35% |
 
-So late in a season, nothing here parts a gap of a metre from rough flow. With 5.5 errors and wider bars, 15 to 28% of the Aletsch was left on day 119. **A gap of about a metre in such ice can still be clear,** unless the searches by rates list it.
+So late in a season, nothing here parts a gap of a metre from rough flow. With 5.5 errors and wider bars, 15 to 28% of the Aletsch was left on day 119. **A gap of about a metre in such ice can still be clear,** unless the searches by rates list it. In flow that varies by 2 cm a day over 100 m, one of three that took 100 days was.
 
 ## Cost
 
@@ -42,6 +42,6 @@ Ice that is still, flows evenly or shears evenly loses nothing. The valley's los
 
 - **Sparing stretched ice whose stakes leave no wide lane for a gap.** It kept 86 to 93% of the valley on day 30, but fired in only a quarter to a half of the windows in true fields.
 - **The gain at the window's middle,** from the cubic flow. It ranged from -0.4 to 1.3 m in a field of gaps 70 m apart. The even strain of the whole window is steadier.
-- **Barring one link for each window** left holes of up to 70 m in a field. A window with half the gain now joins if a quarter of its peers have fired, and narrow islands among such bars are closed.
+- **Barring one link for each window** left holes of up to 70 m in a field. A window with half the gain now joins if a quarter of its peers have fired, and narrow islands and lanes among such bars are closed.
 
 **Tests.** `tests/field/zones/test_seams.py`.

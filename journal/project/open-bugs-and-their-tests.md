@@ -15,7 +15,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K101's rest | a late refill of all neighbours | `though_its_links_have_got_worse` | |
 | K104's, K105's rest | few copies of a dead stake's readings | `survivor_and_its_keeper` | scarce and jammed radios; no room for spares |
 | K102's rest | cut-off hosts acknowledge | `nothing_that_they_alone_hold` | a backup that hides the loss |
-| K4 | slow crevasses | `a_short_slow_crevasse_is_found` | |
+| K4 | slow crevasses | `a_short_slow_crevasse_is_found`, `took_a_season_in_rough_flow` | |
 | K6 | a late `cut` | `cannot_be_ranged_is_cut_within` | |
 | K8, K111 | the office's lease | `though_its_news_is_held_up` | |
 | K112 | the office's readings lag | `would_show_a_steady_crevasse` | a late listing; links left open |
@@ -39,7 +39,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | P94 | an age that errs old | `not_much_too_old` | |
 | K113 | one key, two readings | `all_who_recorded_it_lost_their_disks` | |
 | K36, K121 | unnamed surveys that are planted already | `another_ranging_address` | |
-| K27 | false crevasses | `1_m_from_the_old` | |
+| K27's rest | false crevasses at brinks, behind groups and on rough ice | none | |
 | the rest of page-4, page-5 and K123 | rates, false lines, exit codes | none | |
 | K24 | no `lost` | `vanishes_from_a_crowd` | five together |
 | K124 | a host without its folder | `a_replacement_repeats_no_row` | flat stakes, once `--data` is lost too |

@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from benchmarks.new_holes import VISITS, listed
 from icestake.engines.sim import run_sim
 from icestake.stake.uplink.parcels import needs_receipt
 from icestake.world.scenario import load_scenario
@@ -19,12 +18,6 @@ def test_the_office_bars_a_gap_within_the_hour_though_its_news_is_held_up(tmp_pa
     assert (route(run, 1, 6.5), route(run / "office", 1, 2)) == (1, 0)
     expect_failure(request, "the office's lease on clear ground lasts 2.5 hours")
     assert route(run / "office", 1, 6.5) == 1
-
-
-def test_a_third_of_the_stakes_in_new_holes_1_m_from_the_old_are_no_crevasse(request):
-    lists = (listed(VISITS["a third by 1 m"], 0.0, bool(seed % 2), seed, (14,))[0] for seed in range(1, 21))
-    expect_failure(request, "so short a move is not seen as a new hole, and several can line up")
-    assert not any(each.opening_m.low > 0 for found in lists for each in found)
 
 
 def test_stakes_that_are_replaced_in_new_holes_2_m_away_raise_no_opening(tmp_path, request):

@@ -81,3 +81,8 @@ def test_a_crevasse_that_opened_and_stopped_just_before_all_its_stakes_were_repl
 
     (found,) = staged.season(track, 22, rng)(22)
     assert found.state != "closed" and found.opening_m.low <= 2 <= found.opening_m.high
+
+
+def test_a_third_of_the_stakes_in_new_holes_1_m_from_the_old_are_no_crevasse():
+    lists = (listed(VISITS["a third by 1 m"], 0.0, bool(seed % 2), seed, (14,))[0] for seed in range(1, 21))
+    assert not any(each.opening_m.low > 0 for found in lists for each in found)

@@ -236,3 +236,10 @@ def test_links_that_leapt_apart_stay_barred_though_their_cut_was_taken_back_with
                 if is_east[a] != is_east[b]:
                     writer.alarm(hour * HOUR_S, f"S{a}", f"S{b}", "cut", raised)
     assert round(clear_m(*grounds(run, 11), GAP + EAST * width_m / 2)) == (0 if width_m else 340)
+
+
+def test_a_crevasse_whose_strip_only_just_holds_its_links_takes_away_none_of_their_bars(tmp_path):
+    moment = Survey([write(tmp_path, moving(XY[:, 0] > 247, lambda hour: EAST * 3 * (hour > 6)), 12)]).at()
+    (found,), links, xy = moment.listed, moment.survey.links, moment.places
+    ends = np.stack([links.a, links.b], axis=1)[(XY[links.a, 0] > 247) != (XY[links.b, 0] > 247)]
+    assert not clear_m(moment.ground([found._replace(hazard=shapely.multilinestrings(xy[ends]).buffer(3))]), GAP)

@@ -73,6 +73,7 @@ class Sighting(NamedTuple):
     jump: Jump | None = None  # if it opened wide at once
     drift: Drift | None = None  # up to the inventory's search, if that is a later one
     stands: Stands | None = None  # likewise
+    is_among_holes: bool = False  # and so faint that a few more, which were not found, could have made it
 
     @property
     def is_suspected(self) -> bool:

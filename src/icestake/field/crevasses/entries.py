@@ -52,10 +52,18 @@ class Entry(NamedTuple):
 
 def joined(same: list[Entry], sighting: Sighting, t_s: float, xy: np.ndarray, links: Histories) -> Entry:
     """Entries that one sighting shows to be the same crevasse become the first of them."""
-    sightings = _telling([*(each for entry in same for each in entry.sightings), sighting], xy, links, t_s)
+    every = [*(each for entry in same for each in entry.sightings), sighting]
+    if not are_unsure(every):
+        every = [each._replace(is_among_holes=False) for each in every]
+    sightings = _telling(every, xy, links, t_s)
     jumps = _successive([sighting.jump, *(jump for entry in same for jump in entry.jumps)])
     first_seen_s = min(same[0].first_seen_s, jumps[0].known_s if jumps else t_s)
     return same[0]._replace(first_seen_s=first_seen_s, last_seen_s=t_s, sightings=sightings, jumps=jumps)
+
+
+def are_unsure(sightings: list[Sighting]) -> bool:
+    """Whether a crew could have made them all."""
+    return all(each.is_suspected or each.is_among_holes for each in sightings)
 
 
 def is_same(new: Sighting, known: list[Sighting], xy: np.ndarray) -> bool:

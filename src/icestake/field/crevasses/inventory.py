@@ -19,7 +19,7 @@ from icestake.field.cores import on_cores
 from icestake.field.crevasses.cuts import find_cuts, overshoots
 from icestake.field.crevasses.detect import MIN_RATE_M_PER_DAY, Sighting, find_crevasses
 from icestake.field.crevasses.drift import Drift, last_flow
-from icestake.field.crevasses.entries import Entry, carried_shape, is_same, joined
+from icestake.field.crevasses.entries import Entry, are_unsure, carried_shape, is_same, joined
 from icestake.field.crevasses.opening import Gauge, Interval, Jump
 from icestake.field.crevasses.parts import Stands, in_parts
 from icestake.field.crevasses.searches import SEARCH_EVERY_S, Published, Search, search_times, searches_up_to, sight
@@ -347,7 +347,9 @@ class Inventory:
             (opening_m, m_per_day), gauge = measured[widest], gauges[widest]
             times_s = np.linspace(gauge.first_s, t_s, history_points + 1)[1:-1].round().tolist()
             history = [*((then_s, gauge.total_m(then_s)) for then_s in times_s), (t_s, opening_m)]
-            return _Measures(_state(entry, measured, m_per_day, t_s), opening_m, m_per_day, history)
+            if are_unsure(entry.sightings):
+                history = [(then_s, width_m._replace(low=0.0)) for then_s, width_m in history]
+            return _Measures(_state(entry, measured, m_per_day, t_s), history[-1][1], m_per_day, history)
 
         return _Listing(stock.entries, xy, on_cores(describe, stock.entries, _MEASURE_S * (history_points + 4)))
 
@@ -390,6 +392,6 @@ def _state(entry: Entry, measured: list[tuple[Interval, Interval]], rate: Interv
     is_still = all(own.low <= 0 or own.value < MIN_RATE_M_PER_DAY for _, own in measured)
     if may_close and is_still and all(total.low == 0 and total.high < SHUT_M for total, _ in measured):
         return "closed"
-    if all(each.is_suspected for each in entry.sightings):
+    if are_unsure(entry.sightings):
         return "suspected"
     return "opening" if rate.low > 0 else "closing" if rate.high < 0 else "open"

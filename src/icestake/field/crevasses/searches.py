@@ -11,7 +11,9 @@ from icestake.field.crevasses.cuts import find_cuts, rim, uncut
 from icestake.field.crevasses.detect import Sighting, find_crevasses
 from icestake.field.crevasses.drift import eves_of_replanting_s, eves_of_straying_s
 from icestake.field.crevasses.sudden import behind, breaks, events, find_gaps
+from icestake.field.links.histories import Histories
 from icestake.field.links.holes import Cuts
+from icestake.field.links.link_fit import MONTH_DAYS
 from icestake.field.links.rates import Ranging, link_rates
 from icestake.field.links.steps import WIDE_M, Steps
 from icestake.field.places import fill_places
@@ -22,6 +24,7 @@ _EVERY_DAYS = 10.0
 SEARCH_EVERY_S = _EVERY_DAYS * DAY_S  # a stake that has died since the last search has readings to show
 _START_HOURS = (0.25, 0.5, 1.0, 2.0, 4.0)  # stakes are placed at some time in these, before the first search
 _FEWEST_NARROW = 6  # steps of under 5 m that list a gap by themselves
+_FEWEST_HOLES, _HOLES_STRENGTH = 3, 4.0  # see journal/crevasses/holes-that-lined-up.md
 _FURTHER = 0.5  # in radio ranges: a line through steps runs so far past the outermost, at both ends together
 _OUTRAN_M = 15.0  # beyond the speed bound. After a shorter move, a line drawn at the new places is still in its strip
 
@@ -96,6 +99,8 @@ def sight(ranging: Ranging, search: Search, range_m: float, around: np.ndarray |
     cuts, moved, steps = find_cuts(ranging, t_s, known_xy, range_m)
     ranging = ranging._replace(steps=uncut(ranging.steps, cuts))
     by_rates = _in_each_part(ranging, cuts, steps, search, range_m, around)
+    is_holed = _holed(cuts.take(cuts.t_s > t_s - MONTH_DAYS * DAY_S), links, len(xy))
+    by_rates = [[_doubted_among(each, is_holed) for each in found] for found in by_rates]
     sighted = [each for found in by_rates for each in found]
     gaps = find_gaps(ranging, since_s, t_s, xy, range_m, sighted)
 
@@ -110,6 +115,19 @@ def sight(ranging: Ranging, search: Search, range_m: float, around: np.ndarray |
     ]
     slid = [behind(block, links, known_xy, range_m) for block in moved if block.known_s.max() > since_s]
     return [*by_rates, gaps, narrow, slid]
+
+
+def _holed(cuts: Cuts, links: Histories, stakes: int) -> np.ndarray:
+    """A mask of the stakes all of whose links are cut."""
+    is_holed, whole = np.zeros(stakes, bool), np.setdiff1d(np.arange(len(links)), cuts.link)
+    is_holed[np.append(links.a[cuts.link], links.b[cuts.link])] = True
+    is_holed[np.append(links.a[whole], links.b[whole])] = False
+    return is_holed
+
+
+def _doubted_among(sighting: Sighting, is_holed: np.ndarray) -> Sighting:
+    has_holes = is_holed[sighting.banks.stakes].sum() >= _FEWEST_HOLES
+    return sighting._replace(is_among_holes=bool(has_holes and sighting.strength < _HOLES_STRENGTH))
 
 
 def _in_each_part(

@@ -15,6 +15,7 @@ from icestake.field.zones.trail import Trail
 
 PARTED = 2.0  # in radio ranges: no clear ground spans a longer link
 _HALF_WIDTH = 0.4  # in radio ranges: the bars of neighbouring links then meet
+_POCKET = 0.3  # likewise, half the width of the widest
 _GROWTH_SIGMAS = 4.0
 _LINK_GROWTH_M, _MEAN_GROWTH_M = 0.5, 0.1  # the least that is newer evidence: in one link, and in all of a bar's
 
@@ -36,8 +37,8 @@ def link_bars(
 ) -> list[Bar]:
     """Round each link where it is now, and where its ice is, which differ if its stakes were replanted or are dead.
 
-    A link whose middle `share` lies within the bars of `listed` crevasses is left to those. One whose far end has no
-    place on record, as when its machine's folder was lost, may lie in any direction.
+    A link whose middle `share` lies well within the bars of `listed` crevasses is left to those. One whose far end has
+    no place on record, as when its machine's folder was lost, may lie in any direction.
     """
     stakes = np.column_stack([links.a, links.b])[suspects.link]
 
@@ -48,6 +49,10 @@ def link_bars(
     is_drawn, is_wanted = is_short(now), np.ones(len(stakes), bool)
     middles = share * now + (1 - share) * now.mean(axis=1, keepdims=True)
     is_wanted[is_drawn] = ~shapely.covers(listed, shapely.linestrings(middles[is_drawn]))
+    cores = shapely.points(now[~is_wanted].mean(axis=1))
+    is_wanted[~is_wanted] = shapely.dwithin(
+        shapely.MultiPolygon(polygons_of(listed).tolist()).boundary, cores, share * _HALF_WIDTH / 2 * trail.range_m
+    )
     then, stops, first = now.copy(), np.full(len(stakes), -1), trail.stop_before(suspects.sound_s)
     for stop, xy in enumerate(trail.places[:-1]):
         rows = (stops < 0) & (first <= stop) & is_short(xy[stakes])
@@ -61,11 +66,10 @@ def link_bars(
 
 
 def pockets(barred: shapely.Geometry, xy: np.ndarray, range_m: float) -> shapely.Geometry:
-    """The narrow holes in barred ground near these places. Gaps side by side can hide one that runs between them."""
-    rings = [ring for each in polygons_of(barred) for ring in each.interiors]
-    near = shapely.multipoints(xy[np.isfinite(xy[:, 0])])
-    holes = [each for each in map(shapely.Polygon, rings) if each.buffer(-_HALF_WIDTH * range_m).is_empty]
-    return shapely.union_all([each.buffer(1, quad_segs=1) for each in holes if shapely.dwithin(each, near, range_m)])
+    """The narrow holes and lanes in barred ground near these places. Gaps side by side can hide one between them."""
+    closed = barred.buffer(_POCKET * range_m, quad_segs=2).buffer(-_POCKET * range_m, quad_segs=2)
+    pieces, near = polygons_of(closed.difference(barred).buffer(-1)), shapely.multipoints(xy[np.isfinite(xy[:, 0])])
+    return shapely.union_all(shapely.buffer(pieces[shapely.dwithin(pieces, near, range_m)], 2, quad_segs=1))
 
 
 def bars_over(ground: shapely.Geometry, links: Histories, xy: np.ndarray) -> list[Bar]:
