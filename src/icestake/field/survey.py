@@ -545,27 +545,16 @@ class Moment:
 
     @cached_property
     def _widened(self) -> Suspects:
-        """The links across seams that show now, or did at a fixed search and have not shut.
-
-        Each is drawn from when it was sound and from when it was found, as stakes may have been moved between.
-        """
+        """The links across seams that show now, or did at a fixed search and have not shut."""
         survey, links = self.survey, self.survey.ranging.links
         last = self if self.t_s <= survey.latest_s else survey.at(survey.latest_s)
         found = {then_s: survey.seams_at(then_s) for then_s in search_times(last.t_s)}
         if last.t_s not in found:
             found[last.t_s] = self.seams.ever() if last is self else survey.seams_at(last.t_s)
-        (sound_s, found_s), stakes = np.full((2, len(links)), np.inf), np.empty(0, int)
-        for then_s, seams in found.items():
-            if len(seams.pair):
-                seams = still_open(seams, links, self.t_s, self._outran)
-                rows, stakes = links.pairs.searchsorted(seams.pair), np.union1d(stakes, seams.stake)
-                np.minimum.at(sound_s, rows, seams.sound_s)
-                np.minimum.at(found_s, rows, then_s)
-        rows, since_s = np.flatnonzero(np.isfinite(found_s)), np.full(len(links), -np.inf)
-        for visit_s in sorted({each.t_s for each in in_force(survey.inspections, self.t_s) if len(rows)}):
-            newer, _ = last.seams.since(visit_s, stakes)
-            since_s[links.pairs.searchsorted(newer.pair)] = np.nextafter(visit_s, np.inf)
-        return Suspects(np.tile(rows, 2), np.append(sound_s[rows], found_s[rows]), np.tile(since_s[rows], 2))
+        found = {
+            then_s: still_open(each, links, self.t_s, self._outran) for then_s, each in found.items() if len(each.pair)
+        }
+        return last.seams.suspects(found, [each.t_s for each in in_force(survey.inspections, self.t_s)])
 
     def _doubts(self, listed: shapely.Geometry, inspected: Sequence[Inspection]) -> list[Bar]:
         """The bars of links that have grown. `listed` is the ground of the crevasses.

@@ -4,7 +4,7 @@ Shear changes links by far more, but smoothly, and it makes no new ground. A gap
 gaps is ice whose area has grown. journal/crevasses/no-gap-of-a-metre-is-clear.md has the measurements.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -115,6 +115,21 @@ class SeamSearch:
         faint = faint.take(np.isin([faint.stake, self._links.a[link], self._links.b[link]], field).sum(axis=0) >= 2)
         settled = np.concatenate([each.settled for each in looks])
         return Seams.joined([sure, faint]), settled[share(np.isin(live, rows))[settled] >= _MOST]
+
+    def suspects(self, found: Mapping[float, Seams], visits_s: Sequence[float]) -> Suspects:
+        """The links of the seams that were `found` at each time. One that shows since a crew's visit is newer than it.
+
+        Each is given from when it was sound and from when it was found, as stakes may have been moved between.
+        """
+        pairs, stakes = self._links.pairs, np.unique(Seams.joined([*found.values()]).stake)
+        (sound_s, found_s), since_s = np.full((2, len(pairs)), np.inf), np.full(len(pairs), -np.inf)
+        for then_s, seams in found.items():
+            np.minimum.at(sound_s, rows := pairs.searchsorted(seams.pair), seams.sound_s)
+            np.minimum.at(found_s, rows, then_s)
+        for visit_s in sorted({*visits_s}) if len(stakes) else ():
+            since_s[pairs.searchsorted(self.since(visit_s, stakes)[0].pair)] = np.nextafter(visit_s, np.inf)
+        rows = np.flatnonzero(np.isfinite(found_s))
+        return Suspects(np.tile(rows, 2), np.append(sound_s[rows], found_s[rows]), np.tile(since_s[rows], 2))
 
     def _look(self, stakes: np.ndarray, near: np.ndarray, then: _Levels) -> _Look:
         links, now = self._links, self._now
