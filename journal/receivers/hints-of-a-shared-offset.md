@@ -27,8 +27,11 @@ It narrows K16 and K17, and settles neither.
 - **A hint that needs a second one.** It needs χ² of 10 and 15, or 20 by the mesh where baselines are too vague to deny it, and an offset that regions would miss. It travels with its author's beacon, and a seconded author marks that beacon as disputed. Nothing is flooded, so a false pair costs two districts.
 
 **Results.** With a least offset of 4 m, and no wait for a hint, five of the first ten runs had closed late and three never. With 3.4 m, a first map that waits while a hint stands, and 0.85 of the thresholds for a second hint, all nine that were rerun close by round 14, and eight keep coverage over 90%.
-Those are the seeds that the thresholds were chosen on. Of 43 fresh sound surveys with 4 to 10 receivers, none had a hint in 45 rounds.
+Those are the seeds that the thresholds were chosen on. All of 12 fresh ones close, and 11 keep that coverage.
+A sound `frostmark` of 2,000 stakes and two sound `six-neighbours` had no dispute. Of 43 fresh sound surveys with 4 to 10 receivers, none had a hint in 45 rounds.
 On thin ground, one survey was rerun: it closes in round 68, after 1,441 misleading stake-rounds.
+
+The first form closed the calm `demo` of seed 713, where [one misplaced GPS stake](a-vague-partner.md) hinted and a neighbour seconded it. So no hint is made where whole baselines plainly show one receiver to be off. The figures above are from before that rule.
 
 **Open.** Thin ground misleads until its mesh has settled. If only one of the receivers that reach each other is sound, no split fits better than that one being wrong, so there is no hint.
 Hints begin only within 180 rounds of a new anchor, and are not stored.

@@ -78,7 +78,10 @@ class Hints:
             is_best = split.left < LEFT and split.explained > max(share * chi2, share * split.by_one - LONE_LEAD)
             return split.offset_m if is_best and split.offset_m**2 > harmful**2 * unit_m2 else 0.0
 
-        if others.split(receiver, fellows).explained > share * WHOLE:
+        whole = others.split(receiver, fellows)
+        if whole.by_one > max(whole.explained, raim.CLEAR_OFFSET):  # nothing faint: that receiver's own test sees it
+            return 0.0
+        if whole.explained > share * WHOLE:
             return shown_m(others.split(receiver, fellows.nominal()), NOMINAL, HARMFUL)
         vague_m2 = float(np.median(fellows.figure.v[1:]))  # the mesh may lag, so it speaks only where baselines cannot
         if vague_m2 < MESH_HARMFUL**2 * unit_m2 or self._beacons.bound_m_per_s * self._model.round_s >= FREE_M:
