@@ -1,6 +1,8 @@
 # Ice that outruns its speed bound
 
-Entry: known-202
+Entry: new
+
+It narrows known-202, and does not settle it.
 
 **Found by** an independent tester (a model). Stakes that were told 3 m a day rode ice of 14. In a storm of 12 hours coverage fell to 12.5%, and the only alarms blamed sound receivers.
 
@@ -24,7 +26,9 @@ The first alarm comes after 1.7 hours at 40 m a day, 3 to 4 at 14, and 6 to 7 at
 
 **Cost.** A raised bound closes more ground where rounds are long: half of it at 14 m a day with rounds of 20 minutes.
 
-**Open.** A storm that begins before the fixes have shown the speed still leaves stakes outside their regions: coverage fell to 50% at 8 m a day, and just under 90% at 5. Pooling the receivers' evidence would shorten that time, and was not tried.
+**Open.** A storm that begins before the fixes have shown the speed still leaves stakes outside their regions: coverage fell to 50% at 8 m a day, and just under 90% at 5.
+The tester's own case is such a one, and still falls to 50%. A plan's receivers have slow errors of 0.6 m, which the runs above lack. After six hours those leave 14 m a day only 3.1 deviations over the bound.
+Six receivers together would show 5.1, so pooling their evidence is the next thing to try.
 Ranging intervals, bars and a restarted stake's circle still go by the stated bound.
 
 **Tests.** `tests/stake/gnss/test_speedometer.py`, and the expected failure `before_the_fixes_have_shown`.

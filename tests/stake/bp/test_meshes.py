@@ -53,8 +53,5 @@ def test_halves_that_slid_past_each_other_in_a_partition_reopen_honestly(slid):
     assert slid.series["open_share"][-15:].mean() > 0.8
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the two halves of the mesh take over 60 rounds to fit together again"
-)
 def test_halves_that_slid_past_each_other_in_a_partition_regain_their_accuracy(slid):
     assert slid.to_json()["promises"]["recovery"]["holds"], slid.text()
