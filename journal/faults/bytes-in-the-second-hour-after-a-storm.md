@@ -1,6 +1,6 @@
 # Bytes in the second hour after a storm
 
-**Open.** `test_censoring_resumes_after_a_storm_on_slow_ice` began to fail, at 1.254 times the calm twin's bytes against a limit of 1.25. Its seed and limit stand, and that one assertion is a strict expected failure.
+**Open.** `test_censoring_resumes_after_a_storm_on_slow_ice` began to fail, at 1.254 times the calm twin's bytes against a limit of 1.25. Its seed and limit stand, and it passes again since later changes of traffic, none of which was aimed at it. The other layouts were not rerun.
 The storm ends in round 240, and the test counts rounds 300 to 359. The changes to the detection of moves were suspected, since three layouts all did better without them.
 
 **Trace.** Every record, map frame and ranging of that hour was counted, for all 80 stakes of the test's layout. "Without" has those changes undone, but for their part in `gnss/`.

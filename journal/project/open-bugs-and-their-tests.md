@@ -56,14 +56,14 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K43, K137 | a second head start, in a run | `budget_outlasts_the_loss_of_both` | |
 | ice-8 | both copies of a notice are lost | `loses_every_copy_of_its_notice` | |
 | K44, K138 | a radio without `ANSWERED`, on a stake that is planted already | none | |
-| K37, K39, K40, K41 | `recovery` | `test_recovery_misses`, `of_instruments_too`, `with_live_altimeters_such_ground`, `weathered_only_by_widening`, `test_audit` | |
+| K37, K39, K40, K41 | `recovery` | `test_recovery_misses`, `of_instruments_too`, `with_live_altimeters_such_ground`, `test_audit` | |
 | K38, K141 | `recovery` at full size | none | |
 | K45 | short rounds in a partition | `partition_with_short_rounds` | |
 | K46 | a field of crevasses | `a_field_of_crevasses_is_found` | |
 | K139 | batteries miss the season | `would_last_a_season` | |
 | K140 | a gateway's capacity | none | |
 | K47, K142 | missed targets | `under_four_mib` | all but memory |
-| new | [bytes after a storm](../faults/bytes-in-the-second-hour-after-a-storm.md) | `censoring_resumes_after_a_storm` | |
+| new | [bytes after a storm](../faults/bytes-in-the-second-hour-after-a-storm.md) | none | its test passes since a redraw |
 | K30 | fixed altitudes | `an_even_slope_of_3_degrees` | |
 | K42 | a block that slipped | `widens_too_and_reopens` | |
 | desk-1 | a restored office misses a clear | `that_an_alarm_was_cleared` | `lost`; it shows `cut` |

@@ -11,7 +11,6 @@ from icestake.world.builtin import Layout, Survey, survey
 from icestake.world.builtin.layout import fastest, with_group
 from icestake.world.builtin.scenarios import FAST_BOUND, FAST_ICE_M_PER_DAY, SURGE_FACTOR, storm_fault
 from icestake.world.scenario import load_scenario
-from tests.open_bugs.marks import expect_failure
 
 # A repair cannot sleep, so its bytes are held to what calm fast ice costs without sleep and with a quick heartbeat.
 # Release 0.6.0 sent 6,900 to 7,030 an hour in these storms' twins, and never under 6,230 in any ten rounds.
@@ -66,7 +65,7 @@ def six_hour_storm(kind: str) -> Survey:
 
 
 @pytest.mark.parametrize("kind", ["silence", "partition"])
-def test_a_six_hour_storm_is_weathered_only_by_widening(tmp_path, kind, request):
+def test_a_six_hour_storm_is_weathered_only_by_widening(tmp_path, kind):
     """The small built-in storms end before the ice has left even a region that never grew."""
     scenario = load_scenario(six_hour_storm(kind).write(tmp_path))
     calm = run(storm.without_faults(scenario, tmp_path), tmp_path / "calm", 1)
@@ -76,10 +75,6 @@ def test_a_six_hour_storm_is_weathered_only_by_widening(tmp_path, kind, request)
     if kind == "silence":
         off = storm.judge(run(scenario, tmp_path / "off", 1, ["widening"]))
         assert any("coverage" in line for line in missed(list(off)))
-        assert all(line.startswith("promises broken: 1 (recovery)") for line in missed(on)), text
-        breaches = outcome.report.to_json()["promises"]["recovery"]["breaches"]
-        assert not any(word in each["message"] for each in breaches for word in ("coverage", "median error")), text
-        expect_failure(request, "reach can stay wide after a surge in a storm")
     assert not missed(on), text
 
 
@@ -108,7 +103,7 @@ def test_a_figure_that_is_not_a_number_misses_its_limit():
     ]
 
 
-def test_censoring_resumes_after_a_storm_on_slow_ice(tmp_path, request):
+def test_censoring_resumes_after_a_storm_on_slow_ice(tmp_path):
     """On fast ice a stake spends most of its budget in any weather, so only slow ice can show thresholds collapsing."""
     plan = survey(Layout(80, 6, seed=1, speed_m_per_day=1), 360, fault=[storm_fault("silence", 150, 90)])
     stormy = with_group(plan.stakes, "storm", fastest(plan.stakes, 32, among=~plan.stakes.gps))
@@ -116,5 +111,4 @@ def test_censoring_resumes_after_a_storm_on_slow_ice(tmp_path, request):
     calm = run(storm.without_faults(scenario, tmp_path), tmp_path / "calm", 1)
     censored = storm.later_traffic(run(scenario, tmp_path / "on", 1), calm)
     assert not storm.later_traffic(run(scenario, tmp_path / "off", 1, ["censoring"]), calm).met
-    expect_failure(request, "the map and tie points still cost bytes in the second hour after a storm")
     assert censored.met
