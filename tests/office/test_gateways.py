@@ -12,6 +12,7 @@ import pytest
 from icestake import open_run
 from icestake.engines.firmware import Stake
 from icestake.engines.sim import run_sim
+from icestake.field.status import read_status
 from icestake.field.survey import Survey
 from icestake.record.alarms import standing_alarms
 from icestake.record.check import check_runs
@@ -174,6 +175,7 @@ def test_ground_whose_readings_do_not_arrive_is_first_said_to_have_none_and_then
     office, ends = tmp_path / "run" / "office", ("--from", f"{X + 44},{Y + 66}", "--to", f"{X + 440},{Y + 66}")
     assert "No range has been read along part of the way" in icestake("route", office, *ends, "--at", "20h").output
     assert (route(office, 1, 2), route(office, 1, 10)) == (0, 1)
+    assert len(read_status([office])["silent"]) == Survey([office]).at().vanished.sum() > 0
 
 
 def test_readings_that_only_the_office_still_has_are_listed_and_count_as_collected(tmp_path):

@@ -8,8 +8,12 @@ from icestake.engines.firmware import Stake
 from icestake.engines.sim import run_sim
 from icestake.field.survey import Survey
 from icestake.stake.core.alarms import Alarms
-from icestake.stake.uplink.parcels import needs_receipt
+from icestake.stake.ports import Alarm
+from icestake.stake.uplink import renewals
+from icestake.stake.uplink.account import Account
+from icestake.stake.uplink.parcels import Report, needs_receipt
 from icestake.world.scenario import load_scenario
+from tests.office.desk import ESTIMATE, A, B
 from tests.office.surveys import gap, grid, losing, route, rows_of
 
 HOUR_S = 3600
@@ -46,3 +50,17 @@ def test_ground_closes_within_the_lease_while_its_news_is_held_up(tmp_path, monk
     run = gapped(tmp_path, 3.4 + LEASE_H, losing(lambda t_s, parcel: t_s > 3 * HOUR_S and needs_receipt(parcel)))
     assert not any(row["t_s"] > 3 * HOUR_S for table in ("alarms", "acks") for row in rows_of(run / "office", table))
     assert (route(run / "office", 1, 2), route(run / "office", 1, 6.5)) == (0, 1)
+
+
+@pytest.mark.parametrize("word", ["report", "renewal"])
+def test_ground_is_closed_from_a_word_that_names_missing_news_until_that_comes(desk, word):
+    def is_closed(*parcels):
+        desk.gateway("west", 0, 1300.0, *parcels)
+        assert desk.take("west").exit_code == 0
+        return Survey([desk.root / "office"]).news.overdue(1300.0)[0]
+
+    account, first = Account(A, 120), Report(A, 600.0, ESTIMATE, 0.1, [], False)
+    news = account.with_alarms(desk.report(900.0, Alarm(B, "opening", True)))
+    renewal = renewals.pack(first._replace(t_s=1200.0, serial=account.serial), first)
+    later = renewal if word == "renewal" else account.with_alarms(desk.report(1200.0))
+    assert [is_closed(each) for each in (desk.report(600.0), later, news)] == [False, True, False]

@@ -13,10 +13,10 @@ from icestake.record.alarms import standing_alarms
 from icestake.record.reader import Record
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.ports import Alarm, address
+from icestake.stake.uplink.account import Account
 from icestake.world.scenario import load_scenario
-from tests.office.desk import ESTIMATE, B
+from tests.office.desk import ESTIMATE, A, B
 from tests.office.surveys import gap, grid, icestake, losing, route, rows_of
-from tests.open_bugs.marks import expect_failure
 
 HOUR_S = 3600
 
@@ -61,13 +61,12 @@ def test_a_restored_office_closes_the_ground_until_the_stakes_have_told_it_again
     assert told == full and bool(full) == has_alarms
 
 
-def test_a_restored_office_learns_within_a_day_that_an_alarm_was_cleared(tmp_path, monkeypatch, request):
+def test_a_restored_office_learns_within_a_day_that_an_alarm_was_cleared(tmp_path, monkeypatch):
     off = {"kind": "crash", "start_s": 6 * HOUR_S, "duration_s": 13 * HOUR_S, "disk": "keep", "select": {"ids": ["s4"]}}
     slow = {"round_s": 600, "terrain": {"max_speed_m_per_day": 0.5}}
     path = grid(tmp_path, 3, 3, (0, 2, 5, 6, 8), [3], duration_s=54 * HOUR_S, fault=[off], **slow)
     office = backed_up(path, tmp_path, monkeypatch, 18.9, restored_h=26)
     assert standing_alarms(Record(tmp_path / "backup")) and not standing_alarms(Record(office.parent))
-    expect_failure(request, "stakes repeat the alarms that stand, but no clear")
     assert not standing_alarms(Record(office))
 
 
@@ -141,3 +140,19 @@ def test_a_restored_office_gets_its_lost_readings_from_the_stakes_within_a_day(t
     held = {row["reading"] for row in rows_of(office, "acks")}
     assert taken & held
     assert taken <= held
+
+
+def test_an_alarm_whose_clear_was_lost_ends_only_with_a_whole_run_of_news_that_leaves_it_out(desk):
+    account, alarms = Account(A, 24), [Alarm(B, kind, True) for kind in ("gps", "lost", "cut")]
+
+    def standing(hour, *parcels):
+        desk.gateway("west", 0, hour * HOUR_S, *parcels, account.with_alarms(desk.report(hour * HOUR_S)))
+        assert desk.take("west").exit_code == 0
+        return {each.kind for each in standing_alarms(Record(desk.root / "office"))}
+
+    assert standing(9, account.with_alarms(desk.report(HOUR_S, *alarms))) == {"gps", "lost", "cut"}
+    account.with_alarms(desk.report(10 * HOUR_S, Alarm(B, "lost", False)))
+    account.drop_past(300 * HOUR_S, bool)
+    first, second = account.restate(300 * HOUR_S)
+    assert (standing(301, first), standing(302, second)) == ({"gps", "lost", "cut"}, {"gps", "cut"})
+    assert desk.take("west", out="anew").exit_code == 0 and desk.rows("anew") == desk.rows()

@@ -56,7 +56,7 @@ from icestake.field.zones.vanished import (
 )
 from icestake.field.zones.vouched import SILENT_ROUNDS, find_zones, is_silent
 from icestake.field.zones.waypoints import logged_places, unheard_places
-from icestake.office.news import News, unread_s
+from icestake.office.news import News
 from icestake.record.alarms import Standing, standing_alarms
 from icestake.record.estimates import Estimates
 from icestake.record.office_parts import is_office
@@ -227,14 +227,6 @@ class Survey:
     def _sources(self, t_s: float) -> object:
         return self.past.mark(t_s), self.ranging.links.digest(t_s), self.ranging.sigma_m
 
-    def unread(self, t_s: float) -> np.ndarray:
-        """For each stake, whether its readings have stopped reaching the office. Some gaps show only in those."""
-        links, read_s = self.links, self.planted_s.astype(float)
-        is_read = (counts := links.counts_until(t_s)) > 0
-        for ends in links.a, links.b:
-            np.maximum.at(read_s, ends[is_read], links.known_s[(links.offsets[:-1] + counts - 1)[is_read]])
-        return (t_s - read_s > unread_s(self.round_s)) & (self.log is None)
-
     def date(self, t_s: float) -> str | None:
         """In ISO 8601, if the scenario has a `start`."""
         return (self.start + timedelta(seconds=round(t_s))).isoformat() if self.start else None
@@ -307,7 +299,7 @@ class Moment:
         survey, reported = self.survey, self._reported
         if survey.news:
             then_s = min(self.t_s, survey.present_s)
-            return reported | (survey.news.overdue(then_s) | survey.unread(then_s))[self.stakes.stake]
+            return reported | survey.news.overdue(then_s)[self.stakes.stake]
         links, is_full = survey.links, survey.log_fills.at(self.t_s) >= FIRST_NOTICED
         known = survey.round_s, survey.log, is_full, survey.past.longest_sleep_s
         return reported | find_vanished(self.stakes, self.before, links, self.t_s, *known)

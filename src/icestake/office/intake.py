@@ -17,7 +17,7 @@ from icestake.stake.uplink import parcels, renewals
 from icestake.storage.holdings import HELD, held_table
 
 RESTART = "restart"  # a kind of row in `reported/`
-_MOST_AHEAD_S = 3600.0  # a report that is dated so long after it arrived was made by a wrong clock
+MOST_AHEAD_S = 3600.0  # a report that is dated so long after it arrived was made by a wrong clock
 _RECEIVED = pa.field("received_s", pa.float64())  # null unless it came by a gateway
 _GATEWAY = pa.field("gateway", pa.string())
 _SERIAL = pa.field("serial", pa.int64())  # of a stake's newest news. Null in an estimate that vouches for nothing
@@ -107,7 +107,7 @@ class Intake:
         code = parcels.code_of(parcel).hex()
         if t_s > latest_s:
             self.misdated.add(code)
-        return code in self.misdated or (received_s is not None and t_s > received_s + _MOST_AHEAD_S)
+        return code in self.misdated or (received_s is not None and t_s > received_s + MOST_AHEAD_S)
 
     def _add(self, label: Label, received_s: float | None, parcel: bytes, latest_s: float) -> bool:
         if parcel[0] == parcels.READINGS:

@@ -1,10 +1,12 @@
 """How old the office's news of each stake is, and when it is too old to count."""
 
+from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from scipy.sparse.csgraph import connected_components
 from scipy.spatial import cKDTree
 
@@ -13,13 +15,13 @@ from icestake.office.tables import read_parts
 from icestake.record.alarms import standing_alarms
 from icestake.record.run import Run
 from icestake.stake.ports import DAY_S
-from icestake.stake.uplink.renewals import TRIP_ROUNDS, lease_s
+from icestake.stake.uplink.renewals import TRIP_ROUNDS, lease_s, name_of
 from icestake.stake.uplink.reporter import SHIP_S
 
-_COLUMNS = ["t_s", "stake", "complete", "gateway", "received_s"]
+_COLUMNS = ["t_s", "stake", "complete", "serial", "gateway", "received_s"]
 
 
-def unread_s(round_s: float) -> float:
+def _unread_s(round_s: float) -> float:
     """The greatest age of a stake's newest reading: a normal point spans a day, and then waits for a shipment."""
     return DAY_S + SHIP_S + TRIP_ROUNDS * round_s
 
@@ -27,11 +29,13 @@ def unread_s(round_s: float) -> float:
 class News:
     def __init__(self, offices: Sequence[Path], run: Run) -> None:
         record, self._run = run.record, run
-        kinds = (read_parts(office, "estimates", stem) for office in offices for stem in ("day", "renewed"))
-        parts = (rows.select(_COLUMNS) for kind in kinds for rows in kind)
-        rows = pa.concat_tables([TABLES["estimates"].empty_table().select(_COLUMNS), *parts]).sort_by("t_s")
+        reports, renewed = (_rows(offices, "estimates", _COLUMNS, stem) for stem in ("day", "renewed"))
+        rows = pa.concat_tables([reports, renewed])
+        rows = rows.append_column("is_renewal", pa.array(np.arange(len(rows)) >= len(reports))).sort_by("t_s")
+        self._is_renewal, self._renewals = rows["is_renewal"].to_numpy(), _rows(offices, "renewals", ["t_s", "entry"])
         self._t_s, self._stake = rows["t_s"].to_numpy(), record.places(rows["stake"])
         self._is_complete = rows["complete"].to_numpy()
+        self._is_unmet = ~self._is_complete & rows["serial"].is_valid().to_numpy()
         self._made_s = np.fmin(self._t_s, rows["received_s"].to_numpy())  # a fast clock gains no lease
         self._is_sent = rows["gateway"].is_valid().to_numpy()  # or else it was fetched
         self._gateway = np.full(len(rows), -1)
@@ -41,7 +45,8 @@ class News:
     def overdue(self, t_s: float) -> np.ndarray:
         """For each stake, whether it may have long held news that would bar ground.
 
-        That is if its lease is over, its gateway is quiet, it has since been reported cut off, or it lies behind such.
+        That is if its lease is over, its gateway is quiet, it has since been reported cut off, or it lies behind such;
+        or if its newest word names news that has not come, or its readings have stopped coming.
         """
         rows = np.arange(np.searchsorted(self._t_s, t_s, side="right"))
         newest, heard_s = np.full(self._count, -1), np.full(self._count, -np.inf)
@@ -54,13 +59,40 @@ class News:
         is_cut_off = self._is_sent[newest] & (t_s - heard_s[self._gateway[newest]] > TRIP_ROUNDS * self._round_s)
         is_wall = np.zeros(self._count, bool)
         is_wall[self._stake[newest]] = is_cut_off | (t_s - self._t_s[newest] > lease_s(self._round_s))
-        is_overdue |= is_wall
+        is_overdue |= is_wall | (self._unmet_s(rows, t_s) > complete_s) | self._unread(t_s)
         reported_s = np.full(self._count, -np.inf)
         reported_s[self._stake[newest]] = self._t_s[newest]
         index = self._run.scenario.stakes.index
         for alarm in standing_alarms(self._run.record, t_s):
             is_wall[index[alarm.about]] |= alarm.kind == "cut" and reported_s[index[alarm.about]] < alarm.t_s
         return is_overdue | self._behind(is_wall, t_s - heard_s <= TRIP_ROUNDS * self._round_s)
+
+    def _unread(self, t_s: float) -> np.ndarray:
+        """Some gaps show only in readings. Those of a log that is replayed may end at any time."""
+        record, scenario, since_s = self._run.record, self._run.scenario, t_s - _unread_s(self._round_s)
+        is_unread = (scenario.stakes.planted_s < since_s) & (scenario.readings is None)
+        for acks in record.batches("acks", since_s, t_s) if is_unread.any() else ():
+            lately = acks.filter((pc.field("t_s") >= since_s) & (pc.field("t_s") <= t_s))
+            for end in "ab":
+                is_unread[record.places(lately[end])] = False
+        return is_unread
+
+    def _unmet_s(self, rows: np.ndarray, t_s: float) -> np.ndarray:
+        """For each stake, the time of its newest word within the lease that the office cannot answer for.
+
+        Such a renewal fits no stake, so it counts against all of its name.
+        """
+        since_s, unmet_s = t_s - lease_s(self._round_s), np.full(self._count, -np.inf)
+        rows, names = rows[self._t_s[rows] >= since_s], name_of(self._run.scenario.addresses)
+        reports, renewed = rows[self._is_unmet[rows]], rows[self._is_renewal[rows]]
+        np.maximum.at(unmet_s, self._stake[reports], self._made_s[reports])
+        sent = self._renewals.filter((pc.field("t_s") >= since_s) & (pc.field("t_s") <= t_s))
+        entries = set(zip(sent["t_s"].to_pylist(), sent["entry"].to_pylist(), strict=True))
+        read = set(zip(self._t_s[renewed].tolist(), self._stake[renewed].tolist(), strict=True))
+        unread = Counter((at_s, name_of(entry)) for at_s, entry in entries)
+        unread -= Counter((at_s, int(names[stake])) for at_s, stake in read)
+        newest_s = {name: at_s for at_s, name in sorted(unread)}
+        return np.maximum(unmet_s, [newest_s.get(name, -np.inf) for name in names.tolist()])
 
     def _behind(self, is_wall: np.ndarray, is_live: np.ndarray) -> np.ndarray:
         """The stakes that the plan joins to a live gateway, but only by way of the wall."""
@@ -75,3 +107,8 @@ class News:
             part = connected_components(links)[1]
             is_joined[may_relay] = np.isin(part, part[is_live[may_relay]])
         return is_joined
+
+
+def _rows(offices: Sequence[Path], name: str, columns: list[str], stem: str = "day") -> pa.Table:
+    parts = (rows.select(columns) for office in offices for rows in read_parts(office, name, stem))
+    return pa.concat_tables([TABLES[name].empty_table().select(columns), *parts])

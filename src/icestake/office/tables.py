@@ -12,6 +12,7 @@ from icestake.files import listed, make_folder
 from icestake.office.accounts import Accounts
 from icestake.office.identity import sift_readings
 from icestake.office.intake import RESTART, TABLES
+from icestake.office.lapses import with_lapses
 from icestake.office.renewed import renewed_estimates
 from icestake.record.office_parts import ALARMS_PART, Count, footer, read_counts, shortfalls, uncounted, write_list
 from icestake.stake.ledger.disk import DERIVED_ID
@@ -23,6 +24,8 @@ _KEYS = {"reported": [*_MOMENT, "about", "kind", "raised"], "acks": _READING, "c
 _KEYS |= {"renewals": ["t_s", "entry"]} | {name: TABLES[name].names[:-1] for name in ("news", "conflicts")}
 _REPORT_DAYS = range(3)  # before a renewal's own, in which its report may lie
 _NEWS_DAYS = range(-1, 3)  # likewise for the news that an estimate rests on
+_LAPSE_DAYS = 3  # after the one on which an alarm was last named. No run of news is in use for longer
+_WORD = [*_MOMENT, "complete", "serial", "received_s"]
 
 
 class Tables:
@@ -60,6 +63,11 @@ class Tables:
                 days = _days_of(news.filter(pc.is_in(news["of_s"], pc.floor(rows["t_s"]).combine_chunks()))["t_s"])
             self._days |= {day + later for day in days for later in _NEWS_DAYS}
 
+    def add_orphans(self, acks: pa.Table) -> None:
+        """Those whose rows of `collected` are lost. They still bar ground, and show that readings are missing."""
+        held = self._held("acks", _days_of(acks["t_s"]))["reading"].combine_chunks()
+        self._merge("acks", acks.filter(pc.invert(pc.is_in(acks["reading"], held))))
+
     def close(self) -> None:
         """A report or renewal may have come ahead of the report, or of the news, that it rests on."""
         for day in sorted(self._days):
@@ -73,7 +81,9 @@ class Tables:
             if len(renewals):
                 reports = self._held("estimates", [day - earlier for earlier in _REPORT_DAYS])
                 sent = reports.filter(reports["gateway"].is_valid())
-                self._write(f"estimates/renewed{day:05d}.parquet", renewed_estimates(renewals, sent, accounts))
+                self._write(_renewed(day), renewed_estimates(renewals, sent, accounts))
+        if self._days:
+            self._write_alarms()
         write_list(self._out, self.counts)
 
     def _mend(self) -> None:
@@ -104,7 +114,30 @@ class Tables:
     def _write_alarms(self) -> None:
         parts = {f"reported/{path.name}": read_part(path, "reported") for path in part_paths(self._out, "reported")}
         if parts:
-            self._write(ALARMS_PART, _alarms(pa.concat_tables(parts.values())), map(Count.of, parts, parts.values()))
+            rows = with_lapses(_alarms(pa.concat_tables(parts.values())), self._held("news"), self._words_after)
+            self._write(ALARMS_PART, rows, map(Count.of, parts, parts.values()))
+
+    def _words_after(self, since_s: dict[str, float]) -> pa.Table:
+        """Each of these stakes' complete estimates, on the first few days from its time on which it has any."""
+        days_left, found = dict.fromkeys(since_s, _LAPSE_DAYS), [TABLES["estimates"].empty_table().select(_WORD)]
+        last_report: dict[str, int] = {}
+
+        def words(part: str, stakes: list[str]) -> pa.Table:
+            if not (stakes and (self._out / part).exists()):
+                return found[0]
+            with parquet.reading(self._out / part) as file:
+                return parquet.read_all(file, found[0].schema, {"serial": None}).filter(pc.field("stake").isin(stakes))
+
+        reported = {int(path.stem.removeprefix("day")) for path in listed(self._out / "estimates", "day?????.parquet")}
+        for day in sorted({day + later for day in reported for later in _REPORT_DAYS}):
+            due = [each for each, left in days_left.items() if left and since_s[each] < (day + 3) * DAY_S]
+            reports = words(_part("estimates", day), due)
+            last_report |= dict.fromkeys(reports["stake"].to_pylist(), day)
+            renewing = [each for each in due if each in last_report and day - last_report[each] in _REPORT_DAYS]
+            found.append(pa.concat_tables([reports, words(_renewed(day), renewing)]).filter(pc.field("complete")))
+            for each in set(found[-1]["stake"].to_pylist()):
+                days_left[each] -= since_s[each] < day * DAY_S
+        return pa.concat_tables(found)
 
     def _write(self, part: str, rows: pa.Table, follows: Iterable[Count] | None = None) -> None:
         """As one row group, so that a reader who listed the file before it was replaced still gets all its rows."""
@@ -137,6 +170,10 @@ def read_part(path: Path, name: str) -> pa.Table:
 
 def _part(name: str, day: int) -> str:
     return f"{name}/day{day:05d}.parquet"
+
+
+def _renewed(day: int) -> str:
+    return f"estimates/renewed{day:05d}.parquet"
 
 
 def _day_of(t_s: pa.ChunkedArray) -> np.ndarray:
