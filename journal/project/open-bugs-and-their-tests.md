@@ -52,7 +52,6 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K129's rest | a log's three copies only grow | none | |
 | K130's rest | `run` on a full disk | none | |
 | K131 | `check`'s memory | none | |
-| outside-24 | `kept/` hides damage | `with_kept_as_without` | |
 | K43, K137 | a second head start, in a run | `budget_outlasts_the_loss_of_both` | |
 | ice-8 | both copies of a notice are lost | `loses_every_copy_of_its_notice` | |
 | K44, K138 | a radio without `ANSWERED`, on a stake that is planted already | none | |
@@ -66,7 +65,6 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | new | [bytes after a storm](../faults/bytes-in-the-second-hour-after-a-storm.md) | none | its test passes since a redraw |
 | K30 | fixed altitudes | `an_even_slope_of_3_degrees` | |
 | K42 | a block that slipped | `widens_too_and_reopens` | |
-| desk-1 | a restored office misses a clear | `that_an_alarm_was_cleared` | `lost`; it shows `cut` |
 | K48 | a moving handheld | `on_a_snowmobile` | |
 | K49, K50 | a handheld shows little | `from_sleeping_stakes_within_ten`, `a_hectare_is_clear_beside` | |
 | K51, K151 | handhelds and inspections; stored outlines | none | |

@@ -6,6 +6,7 @@ import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
+from benchmarks import staged
 from benchmarks.staged_seasons import draw, write_record
 from icestake.field.crevasses import inventory
 from icestake.field.export import crevasse_facts
@@ -14,6 +15,8 @@ from icestake.field.survey import Survey
 from icestake.record.tables import write_part
 from icestake.stake.ports import DAY_S
 from icestake.world.scenario import load_scenario
+from tests.field.support import write
+from tests.office.surveys import icestake
 
 DAYS = 23
 
@@ -124,3 +127,19 @@ def test_a_link_does_not_lead_the_pruning_to_the_users_files(tmp_path):
     (tmp_path / "kept" / "places").symlink_to(tmp_path / "own")
     Kept(tmp_path / "kept", None, lambda: True).put("places", 1, (), "value", most=0)
     assert os.listdir(tmp_path / "own") == ["notes"]
+
+
+def test_damaged_readings_give_the_same_answer_with_kept_as_without(tmp_path):
+    xy = staged.grid(12, 9, np.random.default_rng(8))
+    run = write(tmp_path, lambda hour: xy, 120)
+    assert icestake("crevasses", run).exit_code == 0
+    (part,) = (run / "acks").glob("*.parquet")
+    before, data = part.stat(), bytearray(part.read_bytes())
+    column = pq.read_metadata(part).row_group(0).column(pq.read_schema(part).names.index("range_m"))
+    data[column.data_page_offset + 200] ^= 1
+    part.write_bytes(data)
+    os.utime(part, ns=(before.st_atime_ns, before.st_mtime_ns))
+    with_kept = icestake("crevasses", run).exit_code
+    shutil.rmtree(run / "kept")
+    assert icestake("crevasses", run).exit_code == 2
+    assert with_kept == 2

@@ -1,18 +1,11 @@
 """Open bugs of `plan`, `check` and the field tools."""
 
 import json
-import os
-import shutil
 
-import numpy as np
-import pyarrow.parquet as pq
 import shapely
 
-from benchmarks import staged
 from icestake.stake.ports import DAY_S
 from tests.cli.test_plan import plan
-from tests.field.support import write
-from tests.office.surveys import icestake
 from tests.open_bugs.marks import expect_failure
 from tests.open_bugs.test_cuts import ON_BATTERIES
 from tests.stake.plots import Plot
@@ -36,20 +29,3 @@ def test_batteries_beside_a_handheld_would_last_a_season(tmp_path, request):
     assert last["wh"] > first["wh"]
     expect_failure(request, "a stake draws over 27 mW")
     assert (last["wh"] - first["wh"]) / (last["t_s"] - first["t_s"]) < 80 / (120 * DAY_S)
-
-
-def test_damaged_readings_give_the_same_answer_with_kept_as_without(tmp_path, request):
-    xy = staged.grid(12, 9, np.random.default_rng(8))
-    run = write(tmp_path, lambda hour: xy, 120)
-    assert icestake("crevasses", run).exit_code == 0
-    (part,) = (run / "acks").glob("*.parquet")
-    before, data = part.stat(), bytearray(part.read_bytes())
-    column = pq.read_metadata(part).row_group(0).column(pq.read_schema(part).names.index("range_m"))
-    data[column.data_page_offset + 200] ^= 1
-    part.write_bytes(data)
-    os.utime(part, ns=(before.st_atime_ns, before.st_mtime_ns))
-    with_kept = icestake("crevasses", run).exit_code
-    shutil.rmtree(run / "kept")
-    assert icestake("crevasses", run).exit_code == 2
-    expect_failure(request, "a part is known by its name, size, time and footer")
-    assert with_kept == 2

@@ -7,7 +7,7 @@ from collections.abc import Container, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import cached_property, partial
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -37,12 +37,10 @@ class _Chunk:
     source: Path | pa.Table
     group: int = 0
     has_sleeps: bool = True  # it has the column `next_s`
-    stamp: tuple[int, ...] = ()  # its file's size and time of change
 
-    @cached_property
-    def mark(self) -> bytes:
+    def mark(self, digests: dict[Path, bytes]) -> bytes:
         if isinstance(self.source, Path):
-            return repr((self.source.name, self.stamp, self.group, self.rows, self.first_s, self.last_s)).encode()
+            return b"%s %d" % (digests[self.source], self.group)
         return hashlib.sha256(b"".join(batch.serialize() for batch in self.source.to_batches())).digest()
 
 
@@ -63,6 +61,7 @@ class Record:
         self._sources: dict[str, dict[object, Path | pa.Table]] = {table: {} for table in SCHEMAS}
         self._parts: dict[str, dict[object, list[_Chunk]]] = {}
         self._chunks: dict[str, list[_Chunk]] = {}
+        self._digests: dict[Path, bytes] = {}
         for run in self.runs:
             if not any((run / name).exists() for name in (*SCHEMAS, "run.json")):
                 raise UserError(f"{run} is not a run folder: it has no run.json and no estimates/")
@@ -111,11 +110,16 @@ class Record:
         return (rows for rows, _ in _batches(table, self._chunks_in(table, since_s, until_s)))
 
     def marks(self, table: str) -> list[tuple[float, bytes]]:
-        """The first time of each row group, rising, and a mark that changes whenever its rows do."""
-        return [(chunk.first_s, chunk.mark) for chunk in self._chunks_of(table)]
+        """The first time of each row group, rising, and a mark that changes with any byte, even by damage."""
+        chunks = self._chunks_of(table)
+        paths = list({chunk.source for chunk in chunks if isinstance(chunk.source, Path)} - self._digests.keys())
+        with ThreadPoolExecutor(THREADS) as pool:
+            self._digests.update(zip(paths, pool.map(_digest, paths), strict=True))
+        return [(chunk.first_s, chunk.mark(self._digests)) for chunk in chunks]
 
     def marked_batches(self, table: str, marks: Container[bytes]) -> Iterator[pa.Table]:
-        return (rows for rows, _ in _batches(table, [each for each in self._chunks_of(table) if each.mark in marks]))
+        marked = zip(self._chunks_of(table), self.marks(table), strict=True)
+        return (rows for rows, _ in _batches(table, [chunk for chunk, (_, mark) in marked if mark in marks]))
 
     def count(self, table: str) -> int:
         return sum(chunk.rows for chunk in self._chunks_of(table))
@@ -278,8 +282,6 @@ def _list_chunks(source: Path | pa.Table) -> Iterator[_Chunk]:
         yield _Chunk(*_span(source), source.num_rows, source)
         return
     with parquet.reading(source) as file:
-        found = source.stat()
-        stamp = found.st_size, found.st_mtime_ns
         for group in range(file.num_row_groups):
             about = file.metadata.row_group(group)
             first = about.column(0)
@@ -287,7 +289,7 @@ def _list_chunks(source: Path | pa.Table) -> Iterator[_Chunk]:
                 span = first.statistics.min, first.statistics.max
             else:
                 span = _span(file.read_row_group(group, columns=["t_s"]))
-            yield _Chunk(*span, about.num_rows, source, group, "next_s" in file.schema.names, stamp)
+            yield _Chunk(*span, about.num_rows, source, group, "next_s" in file.schema.names)
 
 
 def _load(table: str, chunk: _Chunk, columns: list[str] | None = None) -> pa.Table:
