@@ -54,8 +54,9 @@ class Desk:
     def held(self, out="office"):
         return sorted((row["t_s"], row["range_m"], row["count"]) for row in rows_of(self.root / out, "collected"))
 
-    def take(self, *sources, out="office", more=()):
-        paths = (self.root / each for each in sources)
+    def take(self, *sources, out="office", more=(), is_named=True):
+        """The folder `office` is named as the fleet's own."""
+        paths, more = (self.root / each for each in sources), [*more, *["--take-over"] * (is_named and out == "office")]
         return icestake("import", *paths, "--scenario", self.path, "--out", self.root / out, *more)
 
     def rows(self, out="office"):

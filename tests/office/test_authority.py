@@ -1,6 +1,7 @@
 """Only the fleet's own office releases a reading."""
 
 import shutil
+from functools import partial
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -9,17 +10,22 @@ from icestake.office.spool import Arrival, Label, Spool, receipts_text, write_re
 from icestake.stake.uplink.parcels import code_of
 from tests.office.desk import parcel, some
 
+either_fleet = pytest.mark.parametrize("gateway", ["with a key", "without one"], indirect=True)
+
 
 @pytest.fixture
-def gateway(desk):
+def gateway(desk, request):
+    desk.take = partial(desk.take, is_named=False)
+    if getattr(request, "param", None) == "without one":
+        return Spool(desk.root / "west", Label.of(desk.told[0]), 3600)
     key = Ed25519PrivateKey.generate()
     (desk.root / "office.key").write_text(f"{key.private_bytes_raw().hex()}\n")
     label = Label.of(desk.told[0])._replace(office_key=key.public_key().public_bytes_raw().hex())
     return Spool(desk.root / "west", label, 3600)
 
 
-def arrive(gateway, number):
-    gateway.append(9000.0, [Arrival(9000.0, sent := parcel(some(number, number + 1)))])
+def arrive(gateway, number, t_s=9000.0):
+    gateway.append(t_s, [Arrival(t_s, sent := parcel(some(number, number + 1)))])
     return [code_of(sent)]
 
 
@@ -35,13 +41,15 @@ def test_a_gateway_believes_no_receipt_that_the_fleets_key_has_not_signed(desk, 
     assert gateway.new_receipts() == codes
 
 
+@either_fleet
 def test_neither_a_trial_nor_a_copy_of_the_office_gives_receipts(desk, gateway):
     codes = arrive(gateway, 0)
     for _ in range(2):
         assert "gives no receipts" in desk.take("west", out="scratch").output and desk.held("scratch")
         shutil.rmtree(desk.root / "scratch")
-    assert desk.take("west").exit_code == 0 and gateway.new_receipts() == []
-    assert desk.take("west").exit_code == 0 and gateway.new_receipts() == codes
+    for _ in range(6):
+        assert desk.take("west").exit_code == 0 and gateway.new_receipts() == []
+    assert desk.take("west", more=["--take-over"]).exit_code == 0 and gateway.new_receipts() == codes
     codes = arrive(gateway, 1)
     shutil.copytree(desk.root / "office", desk.root / "copy")
     for out in "copy", "scratch", "scratch":
@@ -56,3 +64,23 @@ def test_a_laptop_without_the_key_takes_the_readings_and_releases_none(desk, gat
     (desk.root / "office.key").unlink()
     assert "office.key" in desk.take("west", more=["--take-over"]).output
     assert desk.held() and not (desk.root / "west" / "receipts").exists()
+
+
+@either_fleet
+def test_a_folder_that_keeps_up_with_the_gateways_for_an_hour_is_the_office_if_none_is_named(desk, gateway):
+    codes = []
+    for minute in range(0, 50, 5):
+        codes += arrive(gateway, minute, 9000.0 + 60 * minute)
+        assert "may be a trial" in desk.take("west").output and gateway.new_receipts() == []
+    assert desk.take("west").exit_code == 0 and gateway.new_receipts() == codes
+
+
+@pytest.mark.parametrize("source", ["west", "crew.csv"])
+def test_a_moved_office_takes_over_though_no_parcel_is_new(desk, gateway, source):
+    codes = arrive(gateway, 0)
+    assert desk.take("west", more=["--take-over"]).exit_code == 0 and gateway.new_receipts() == codes
+    (desk.root / "office").rename(desk.root / "moved")
+    desk.listing("crew.csv", some(0, 1))
+    assert desk.take(source, out="moved", more=["--take-over"]).exit_code == 0
+    codes = arrive(gateway, 1)
+    assert desk.take("west", out="moved").exit_code == 0 and gateway.new_receipts() == codes

@@ -8,11 +8,13 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+import shapely
 
 from icestake.engines.backhaul import Backhaul
 from icestake.engines.device import collection
 from icestake.engines.device.outlets import Outlets
 from icestake.field.survey import Survey
+from icestake.field.zones.inspections import read_inspections, record_inspection, withdraw_inspection
 from icestake.office.spool import Arrival, Label, Spool
 from icestake.office.tables import Tables
 from icestake.record.alarms import standing_alarms
@@ -23,7 +25,7 @@ from icestake.storage.csv_file import write_csv
 from icestake.storage.holdings import held_table
 from icestake.storage.lists import as_list
 from icestake.world.scenario import load_scenario
-from tests.office.desk import ESTIMATE, READINGS, A, B, Desk, parcel
+from tests.office.desk import ESTIMATE, READINGS, A, B, Desk, contents, parcel
 from tests.office.surveys import icestake, rows_of
 from tests.world import support
 
@@ -175,3 +177,53 @@ def test_a_host_whose_office_was_lost_as_it_ran_makes_a_new_one_and_starts_witho
     assert backhaul.receipts(2e5) and desk.take("office", out="copy").exit_code == 0 and len(desk.held("copy")) == 4
     (desk.root / "office" / "run.json").unlink()
     Backhaul(*given)
+
+
+def test_the_readings_in_a_file_that_a_gateway_set_aside_are_taken_and_nothing_else(desk):
+    spool = desk.gateway("west", 0, 9e5, parcel(READINGS), desk.report(9e5, Alarm(B, "lost", True)))
+    spool.set_aside_after(2e5)
+    assert desk.take("west").exit_code == 0
+    assert {name: len(rows) for name, rows in desk.rows().items() if rows} == {"acks": 4, "collected": 4}
+
+
+def test_a_list_that_is_cut_in_or_after_its_header_is_named_but_not_a_stakes_empty_one(desk, monkeypatch):
+    assert desk.take(collected_by_a_crew(desk, monkeypatch, [])).exit_code == 0
+    content = (path := collected_by_a_crew(desk, monkeypatch, READINGS)).read_bytes()
+    for size in range(content.index(b"last_s"), content.index(b"\n") + 3):
+        path.write_bytes(content[:size])
+        assert (result := desk.take(path)).exit_code == 1 and str(path) in result.output, size
+
+
+def test_another_value_from_a_gateway_is_kept_by_the_time_of_its_receipt_and_in_any_copy(desk):
+    desk.take(desk.listing("crew.csv", READINGS))
+    spool = desk.gateway("west", 0, 2e5, sent := parcel([READINGS[0]._replace(range_m=50.0)]))
+    assert desk.take("west").exit_code == 1 and spool.new_receipts() == [code_of(sent)]
+    desk.take("office", out="copy")
+    assert [row["range_m"] for out in ("office", "copy") for row in desk.rows(out)["conflicts"]] == [50, 50]
+
+
+def test_another_offices_inspections_come_with_its_rows_and_no_withdrawn_one_returns(desk):
+    desk.take(desk.listing("crew.csv", READINGS))
+    office, new = desk.root / "office", desk.root / "new"
+    names = [record_inspection([office], t_s, 9e5, "", shapely.box(0, 0, 9, 9)) for t_s in range(4)]
+    assert desk.take(shutil.copytree(office, desk.root / "backup"), out="new").exit_code == 0
+    assert [each.name for each in read_inspections([new])] == names
+    withdraw_inspection([office], names[0])
+    for folder, name in (office, names[1]), (new, names[2]):
+        (folder / "inspections" / f"{name}.json").unlink()
+    before = contents(office)
+    assert desk.take("office", "backup", out="new").exit_code == 0 and contents(office) == before
+    assert [each.name for each in read_inspections([new])] == names[3:]
+    (damaged := office / "inspections" / f"{names[3]}.json").write_text("{}")
+    assert (result := desk.take("office", out="third")).exit_code == 1 and str(damaged) in result.output
+
+
+def test_what_a_torn_office_made_of_its_lost_rows_still_bars_ground_and_shows_the_loss(desk):
+    desk.gateway("west", 0, 2e5, parcel(READINGS), desk.report(1000, Alarm(B, "opening", True)))
+    desk.take("west")
+    whole = desk.rows()
+    for name in "reported", "collected":
+        shutil.rmtree(desk.root / "office" / name)
+    assert desk.take("office", out="new").exit_code == 1 and desk.rows("new") == whole | {"collected": []}
+    assert icestake("readings", desk.root / "new", "--out", desk.root / "all.csv").exit_code == 1
+    assert desk.take("west", out="new").exit_code == 0 and desk.rows("new") == whole

@@ -22,7 +22,7 @@ def test_a_gap_among_real_stakes_reaches_the_office_by_radio_and_on_their_disks(
         assert icestake("import", *sources, "--scenario", air / "scenario.toml", "--out", out).exit_code == 0
 
     def has_news_of(t_s):
-        take(office, air / "s5" / "uplink")
+        take(office, air / "s5" / "uplink", "--take-over")
         return any(row["t_s"] > t_s for row in rows_of(office, "estimates"))
 
     await_((air / "s5" / "uplink").exists)

@@ -66,7 +66,8 @@ def spoil(root, kind, copy, rng):
     else:
         over = root / ("early" if how == "old over new" else "now") / kind
         for each in rng.sample(files_in(over), rng.randint(1, len(files_in(over)))):
-            shutil.copy(each, copy / each.relative_to(over))
+            (target := copy / each.relative_to(over)).parent.mkdir(parents=True, exist_ok=True)
+            shutil.copy(each, target)
     return how
 
 

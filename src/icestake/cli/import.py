@@ -4,7 +4,7 @@ from pathlib import Path
 
 import click
 
-from icestake.errors import IncompleteError
+from icestake.errors import IncompleteError, noted_in
 
 
 @click.command("import")
@@ -25,15 +25,20 @@ def command(sources: tuple[Path, ...], name: str, out: Path, ours: tuple[Path, .
 
     The field tools, status and readings take that folder. Any order and any repeat give the same rows. Once readings
     are synced there, their receipts are left in the gateway's folder, under receipts/, if it is the fleet's office.
-    That is the first folder into which gateways' files are imported twice.
+    That is the one last given --take-over; or else the first that keeps up with the gateways for an hour.
 
     Exits 1 if a file is damaged, incomplete, of another survey, or gives a reading another value. It is named, and all
     the rest is taken.
     """
+    from icestake.field.zones.inspections import carry_inspections
     from icestake.office.importing import import_sources
     from icestake.world.scenario import load_scenario
 
     done = import_sources(sources, load_scenario(name), out, ours, take_over)
+    for office in done.offices:
+        with noted_in(done.problems):
+            for path in carry_inspections(office, out):
+                done.problems.append(f"{path} is damaged, or was removed and put back; record it again if it holds")
     for line in *done.notes, *done.problems:
         click.echo(line, err=True)
     click.echo(f"Took {done.files:,} new or changed files into {out}, and left {done.receipts:,} receipts for them.")

@@ -1,7 +1,7 @@
 """Which folder is a fleet's own office. Only that one gives receipts, after which stakes no longer protect a reading.
 
-A file beside the fleet's key names the folder, and a token in it. So neither a copy of the folder passes for it, nor a
-new one in its place.
+A file beside the fleet's scenario names the folder, and a token in it. So neither a copy of the folder passes for it,
+nor a new one in its place.
 """
 
 import json
@@ -14,7 +14,8 @@ from icestake.errors import UserError
 from icestake.files import write_whole
 
 KEY_FILE, CLAIM_FILE = "office.key", "office.json"  # in the fleet's folder
-_TOKEN_FILE = "token.txt"
+_TOKEN_FILE, _SERVED_FILE = "token.txt", "served.txt"
+_QUARTER_S, _LEAST_QUARTERS = 900.0, 4
 
 
 class NotTheOfficeError(Exception):
@@ -22,36 +23,57 @@ class NotTheOfficeError(Exception):
 
 
 class Authority:
-    """A fleet that has no office takes the first folder to which gateways' files come a second time."""
+    """A fleet whose office nobody has named takes the first folder that has kept up with its gateways for an hour."""
 
-    def __init__(self, fleet: Path, out: Path, takes_over: bool) -> None:
-        self._fleet, self._out, self._takes_over = fleet, out, takes_over
-        self._is_new = not (out / _TOKEN_FILE).exists()
+    def __init__(self, scenario: Path, out: Path) -> None:
+        self._key, self._out = scenario.with_name(KEY_FILE), out
+        # Without a key, the folder is no fleet's own, and may hold other surveys' scenarios.
+        self._claim = scenario.with_name(CLAIM_FILE if self._key.exists() else f"{scenario.stem}.{CLAIM_FILE}")
 
-    def key_for(self, public: str | None) -> Ed25519PrivateKey:
-        """The key that signs receipts for a gateway that has this public one."""
-        path = self._fleet / KEY_FILE
+    def take_over(self) -> None:
         try:
-            key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(path.read_text("utf-8-sig")))
-        except (OSError, ValueError) as error:
-            raise NotTheOfficeError(f"the fleet's key, {path}, is not there or cannot be read") from error
-        if public not in (None, key.public_key().public_bytes_raw().hex()):
-            raise NotTheOfficeError(f"{path} is not the key of these gateways")
-        try:
-            self._claim()
+            if not (token := self._out / _TOKEN_FILE).exists():
+                write_whole(token, secrets.token_hex(16).encode())
+            if not self._is_named():
+                write_whole(self._claim, self._name())
         except OSError as error:
-            raise UserError(f"cannot keep the office's name in {self._fleet / CLAIM_FILE}: {error.strerror}") from error
+            raise UserError(f"cannot keep the office's name in {self._claim}: {error.strerror}") from error
+
+    def note_import(self, newest_s: float) -> None:
+        """Takes the time at which an import's newest parcel reached its gateway."""
+        if not self._claim.exists():
+            quarters = self._quarters() | {f"{newest_s // _QUARTER_S:.0f}"}
+            write_whole(self._out / _SERVED_FILE, "\n".join(sorted(quarters)).encode())
+
+    def key_for(self, public: str | None) -> Ed25519PrivateKey | None:
+        """The key that signs receipts for a gateway that has this public one, if this folder may give any."""
+        key = self._private_key(public) if public else None
+        if not self._claim.exists():
+            if len(self._quarters()) < _LEAST_QUARTERS:
+                raise NotTheOfficeError("it may be a trial. If it is the fleet's office, add --take-over")
+            self.take_over()
+        if not self._is_named():
+            raise NotTheOfficeError(
+                f"{self._claim} names another as the fleet's office. To make it this one, add --take-over"
+            )
         return key
 
-    def _claim(self) -> None:
-        token, path = self._out / _TOKEN_FILE, self._fleet / CLAIM_FILE
-        if not token.exists():
-            write_whole(token, secrets.token_hex(16).encode())
-        own = json.dumps({"folder": str(self._out.resolve()), "token": token.read_text("ascii", "replace")}).encode()
-        if path.exists() and path.read_bytes() == own:
-            return
-        if not self._takes_over and path.exists():
-            raise NotTheOfficeError(f"{path} names another as the fleet's office. To make it this one, add --take-over")
-        if not self._takes_over and self._is_new:
-            raise NotTheOfficeError("it may be a trial. Import into it again, and it becomes the fleet's office")
-        write_whole(path, own)
+    def _private_key(self, public: str) -> Ed25519PrivateKey:
+        try:
+            key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(self._key.read_text("utf-8-sig")))
+        except (OSError, ValueError) as error:
+            raise NotTheOfficeError(f"the fleet's key, {self._key}, is not there or cannot be read") from error
+        if public != key.public_key().public_bytes_raw().hex():
+            raise NotTheOfficeError(f"{self._key} is not the key of these gateways")
+        return key
+
+    def _quarters(self) -> set[str]:
+        path = self._out / _SERVED_FILE
+        return set(path.read_text("ascii", "replace").split()) if path.exists() else set()
+
+    def _is_named(self) -> bool:
+        return self._claim.exists() and (self._out / _TOKEN_FILE).exists() and self._claim.read_bytes() == self._name()
+
+    def _name(self) -> bytes:
+        token = (self._out / _TOKEN_FILE).read_text("ascii", "replace")
+        return json.dumps({"folder": str(self._out.resolve()), "token": token}).encode()

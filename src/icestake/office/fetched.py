@@ -65,6 +65,8 @@ def read_crew_list(path: Path, scenario: Scenario, is_ours: bool, problems: list
             f"{path} has {count:,} rows that are cut short, damaged or edited, as when a spreadsheet rounds their "
             "numbers; the others were taken"
         )
+    elif not (is_whole or rows):
+        problems.append(f"{path} ends with its header, so it may be cut short; copy it again, or remove it")
     elif not is_whole:
         problems.append(f"{path} lacks some of the rows that it was written with; the others were taken")
     return readings

@@ -16,8 +16,17 @@ from icestake.errors import UserError
 from icestake.files import make_folder, write_whole
 from icestake.office.intake import TABLES
 from icestake.office.tables import Tables
-from icestake.record.office_parts import ENGINE, FORMAT, Count, is_office, read_counts, shortfalls, write_list
-from icestake.world.run_folder import RUN_FILE, SCENARIO_FOLDER, VERSION, load_run_scenario, read_run
+from icestake.record.office_parts import (
+    ENGINE,
+    FORMAT,
+    Count,
+    is_office,
+    left_over,
+    read_counts,
+    shortfalls,
+    write_list,
+)
+from icestake.world.run_folder import RUN_FILE, SCENARIO_FOLDER, VERSION, load_run_scenario, read_run, take_ground
 from icestake.world.scenario import SCENARIO_FILE, Scenario
 from icestake.world.tables import stakes_csv
 
@@ -43,7 +52,14 @@ def open_office(out: Path, scenario: Scenario, is_real: bool = False) -> None:
         make_folder(out / SCENARIO_FOLDER)
         about = {"version": VERSION, "scenario": scenario.name, "digest": scenario.digest, "engine": ENGINE}
         about |= {"format": FORMAT, "is_real": is_real or before.get("is_real", False)}
-        about["checksums"] = {path.name: zlib.crc32(files[path]) for path in files if path.name in scenario.files}
+        checksums = {path.name: zlib.crc32(content) for path, content in files.items()}
+        former = before.get("former", {}) | before.get("checksums", {})
+        former = {name: checksum for name, checksum in former.items() if name not in checksums}
+        about |= {"checksums": checksums, "former": former}
+        for path in left_over(out, former):
+            path.unlink()
+        if before:
+            take_ground(scenario, out)
         for path, content in (files | {out / RUN_FILE: json.dumps(about, indent=2).encode() + b"\n"}).items():
             if not path.exists() or path.read_bytes() != content:
                 write_whole(path, content)

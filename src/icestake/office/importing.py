@@ -16,15 +16,16 @@ from tqdm import tqdm
 from icestake.errors import UserError, noted_in
 from icestake.files import listed, readable_bytes, write_whole
 from icestake.office import spool
-from icestake.office.authority import KEY_FILE, Authority, NotTheOfficeError
+from icestake.office.authority import Authority, NotTheOfficeError
 from icestake.office.fetched import read_crew_list, read_stake_disk, refuse_other_survey
 from icestake.office.folder import adding, locked, open_office
 from icestake.office.intake import TABLES, Intake
 from icestake.office.sources import Kind, find_sources
-from icestake.office.tables import read_part
+from icestake.office.tables import Tables, read_part
 from icestake.record.office_parts import Count, as_text, flaws_of, parsed, read_counts, shortfalls
 from icestake.stake.ledger.disk import reading_id
 from icestake.stake.ports import Reading
+from icestake.stake.uplink.parcels import READINGS
 from icestake.world.run_folder import load_run_scenario, read_run
 from icestake.world.scenario import Scenario
 
@@ -38,6 +39,7 @@ class Imported(NamedTuple):
     receipts: int
     problems: list[str]  # what could not be taken, by name. All the rest was
     notes: list[str]  # what else the user must know
+    offices: list[Path]  # those of this survey among the sources
 
 
 def import_sources(
@@ -50,26 +52,32 @@ def import_sources(
     problems: list[str] = []
     found = find_sources([*sources, *ours], out, problems)
     open_office(out, scenario)
-    work = _Import(scenario, out, problems, {path.resolve() for _, path in find_sources(ours, out, [])}, takes_over)
+    work = _Import(scenario, out, problems, {path.resolve() for _, path in find_sources(ours, out, [])})
+    if takes_over:
+        with noted_in(problems), locked(out):
+            work.authority.take_over()
     for kind, path in tqdm(found, unit="file", disable=None, leave=False):
         with noted_in(problems):
             work.read(kind, path)
         if len(work.intake) >= _BATCH_ROWS:
             work.commit()
     work.commit()
+    if work.newest_s > -math.inf:
+        with locked(out):
+            work.authority.note_import(work.newest_s)
     problems += shortfalls(out, work.counts).values()
-    return Imported(work.files, work.receipts, list(dict.fromkeys(problems)), list(work.notes))
+    return Imported(work.files, work.receipts, list(dict.fromkeys(problems)), list(work.notes), work.offices)
 
 
 class _Import:
-    def __init__(self, scenario: Scenario, out: Path, problems: list[str], ours: set[Path], takes_over: bool) -> None:
+    def __init__(self, scenario: Scenario, out: Path, problems: list[str], ours: set[Path]) -> None:
         self._scenario, self._out, self._problems, self._ours = scenario, out, problems, ours
         self._ids = dict(zip(scenario.addresses.tolist(), scenario.stakes.ids, strict=True))
         self.intake, self.files, self.receipts = Intake(self._ids, _misdated(out)), 0, 0
         self.notes: dict[str, None] = {}
+        self.offices: list[Path] = []
         self._done, self.counts = _done(out)
-        fleet = Path(scenario.name).resolve().parent
-        self._authority, self._has_key = Authority(fleet, out, takes_over), (fleet / KEY_FILE).exists()
+        self.authority, self.newest_s = Authority(Path(scenario.name).resolve(), out), -math.inf  # at a gateway
         self._is_real = False
         self._due: dict[Path, tuple[int, bytes]] = {}  # receipts: their count and their text
         self._givers: list[tuple[Path, list[Reading]]] = []  # of the intake's readings
@@ -148,15 +156,17 @@ class _Import:
         if label is None:
             return
         refuse_other_survey(path, label.survey, self._scenario)
+        if spool.MISDATED in path.suffixes:  # the times in it are wrong, but a reading is the same on every disk
+            arrivals = [each._replace(received_s=None) for each in arrivals if each.parcel[:1] == bytes((READINGS,))]
         start = self._scenario.start
         latest_s = (time.time() - start.timestamp() + spool.MOST_AHEAD_S) * label.speedup if start else math.inf
         codes, self._is_real = self.intake.add_parcels(label, arrivals, latest_s), True
         codes += self.intake.answer_audits(self._out)
         text = b""
         try:
-            if any(each.received_s is not None for each in arrivals):
-                key = self._authority.key_for(label.office_key) if label.office_key or self._has_key else None
-                text = spool.receipts_text(codes, key if label.office_key else None)
+            if times_s := [each.received_s for each in arrivals if each.received_s is not None]:
+                self.newest_s = max(self.newest_s, *(t_s for t_s in times_s if t_s <= latest_s), -math.inf)
+                text = spool.receipts_text(codes, self.authority.key_for(label.office_key))
                 self._due[path] = len(codes), text
             if not (self.intake.strangers or self.intake.unreadable):
                 self._done.add(_digest(content, text))
@@ -167,7 +177,9 @@ class _Import:
     def _read_office(self, path: Path) -> None:
         refuse_other_survey(path, load_run_scenario(path).designation, self._scenario)
         self._is_real |= read_run(path)["is_real"]
-        self._problems += flaws_of(path)
+        self.offices.append(path)
+        self._problems += (flaws := flaws_of(path))
+        known = len(self._problems)
         with adding(self._out, self.counts) as tables:
             for name in TABLES:
                 for part in listed(path / name, "*.parquet"):
@@ -175,8 +187,19 @@ class _Import:
                         if not part.name.startswith("renewed"):
                             tables.add(name, self._without_strangers(path, read_part(part, name)))
                             self.files += 1
+            if flaws or len(self._problems) > known:
+                self._salvage(path, tables)
         self.counts = tables.counts
         self._name_conflicts(path, [row["reading"] for row in tables.conflicts])
+
+    def _salvage(self, path: Path, tables: Tables) -> None:
+        """What a damaged office made of its rows may have outlasted them."""
+        for part in listed(path / "acks", "*.parquet"):
+            with noted_in(self._problems):
+                tables.add_orphans(self._without_strangers(path, read_part(part, "acks")))
+        for part in listed(path / "alarms", "*.parquet"):
+            with noted_in(self._problems):
+                tables.add("reported", self._without_strangers(path, read_part(part, "reported")))
 
     def _without_strangers(self, path: Path, rows: pa.Table) -> pa.Table:
         """The rows of `news` stay, since they tell what is lacking."""

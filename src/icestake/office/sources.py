@@ -101,8 +101,6 @@ def _is_passing(path: Path) -> bool:
 
 def _kind_of(path: Path) -> Kind | None:
     """One whose start is damaged goes by its name."""
-    if path.suffix == spool.MISDATED:
-        return None
     with path.open("rb", buffering=0) as file:
         head = read_around(file.fileno(), _HEAD_BYTES, 0)[0]
     if _PACKED.match(head):
@@ -115,5 +113,5 @@ def _kind_of(path: Path) -> Kind | None:
 def _kind_by_name(path: Path) -> Kind | None:
     if re.search(rf"-[0-9a-f]{{12}}.*{re.escape(SUFFIX)}-(wal|shm|twin)$", path.name):
         return Kind.LOG
-    kinds = {spool.SUFFIX: Kind.PARCELS, ".csv": Kind.LIST, SUFFIX: Kind.DISK}
+    kinds = {spool.SUFFIX: Kind.PARCELS, spool.MISDATED: Kind.PARCELS, ".csv": Kind.LIST, SUFFIX: Kind.DISK}
     return kinds.get(path.suffix.lower()) if named_owner(path) is None else Kind.DISK

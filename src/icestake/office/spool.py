@@ -88,7 +88,7 @@ class Spool:
         self._path, self._span = path, span
 
     def set_aside_after(self, t_s: float) -> None:
-        """Renames the files that this life began after that time, so that no import takes them."""
+        """Renames the files that this life began after that time, so that an import takes only their readings."""
         for name in self._read:
             if int(name.split("-")[1]) > t_s:
                 with suppress(OSError):

@@ -58,12 +58,20 @@ def flaws_of(office: Path) -> list[str]:
         for name, checksum in read_run(office).get("checksums", {}).items():
             if zlib.crc32(read_bytes(path := office / SCENARIO_FOLDER / name)) != checksum:
                 problems.append(f"{path} is not as the office wrote it; copy it again, or run the import again")
+        for path in left_over(office, read_run(office).get("former", {})):
+            problems.append(f"{path} is of an earlier scenario; remove it, or run the import again")
         is_settled = _is_counted(before) and not before.startswith(_WRITING)
         if is_settled and (newer := uncounted(office, counts)) and _list_bytes(office) == before:
             problems.append(
                 f"{office / newer[0]} is newer than {LIST_FILE}, so others may be old; copy the folder again"
             )
     return problems
+
+
+def left_over(office: Path, former: dict[str, int]) -> list[Path]:
+    """The files that the scenario had with these checksums and are still there, as after a copy over an old one."""
+    paths = (path for name in former if (path := office / SCENARIO_FOLDER / Path(name).name).is_file())
+    return [path for path in paths if zlib.crc32(read_bytes(path)) == former.get(path.name)]
 
 
 def uncounted(office: Path, counts: Iterable[Count]) -> list[str]:

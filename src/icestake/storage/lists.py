@@ -20,6 +20,7 @@ from icestake.storage.holdings import HELD
 _GUARD = re.compile(r"^'(?='*\s*[=@+-])")  # see `write_csv`
 _TEXTS, _NUMBERS = ("survey", "reading", "a", "b"), ("t_s", "range_m", "count", "first_s", "last_s")
 _COLUMNS = [*HELD.names, "survey", "check"]
+_NO_ROWS = "check/0"
 _LAYOUTS = {len(each): each for each in (_COLUMNS, [*_COLUMNS[:6], "source", *_COLUMNS[6:]])}
 _MOST_LINES = 32  # of one row, whose ids may have line ends in them
 _LARGEST = 2.0**53
@@ -40,14 +41,21 @@ def as_list(held: pa.Table, survey: str) -> pa.Table:
     return table.append_column("check", pa.array(checks, pa.string()))
 
 
+def marked_if_empty(table: pa.Table) -> pa.Table:
+    """A header alone may be a list that was cut off there, unless it says otherwise."""
+    return table if len(table) else table.rename_columns({"check": _NO_ROWS})
+
+
 def read_list(path: Path) -> Listed:
     """Line by line, so that a damaged quote spoils no other row."""
     first, *lines = readable_bytes(path).decode("utf-8-sig", "replace").split("\n")
+    is_empty = _NO_ROWS in first
     header = cells if {*HELD.names} <= {*(cells := _cells(first))} else []
     has_checks = "check" in header or any(re.search(r',"c[0-9a-f]{8}(/\d+)?"$', line) for line in lines[:2])
     if has_checks and not {*_COLUMNS} <= {*header}:
         header = []  # it is damaged. Rows that pass their checksums need none
-    is_cut = bool(header and not has_checks and lines and lines.pop())
+    is_plain = bool(lines) and not has_checks
+    is_cut = bool(header and is_plain and lines.pop())
     found = list(_rows(lines, header))
     rows = [row for row in found if row]
     if not (header or rows):
@@ -56,7 +64,7 @@ def read_list(path: Path) -> Listed:
             f"and has commas, plain numbers and the columns {','.join(HELD.names)} in its first line"
         )
     counted = {row["check"]: int(count) for row in rows if (count := row.get("check", "")[10:]).isdecimal()}
-    is_whole = 0 < sum(counted.values()) <= len(rows) if rows and "check" in rows[0] else bool(lines) or not has_checks
+    is_whole = 0 < sum(counted.values()) <= len(rows) if rows and "check" in rows[0] else is_empty or is_plain
     return Listed(rows, len(found) - len(rows) + is_cut + (not header), is_whole)
 
 
@@ -74,7 +82,8 @@ def _rows(lines: Sequence[str], header: list[str]) -> Iterator[dict[str, Any] | 
 
 def _cells(text: str) -> list[str]:
     with suppress(csv.Error):
-        return next(csv.reader([text]), [])
+        cells = next(csv.reader([text]), [])
+        return [*cells[:-1], "check"] if cells[-1:] == [_NO_ROWS] else cells
     return []
 
 

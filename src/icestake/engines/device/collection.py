@@ -17,7 +17,7 @@ from icestake.office.fetched import surveys_of
 from icestake.storage.csv_file import count_lacking, keep_earlier, refuse_other_table, write_csv
 from icestake.storage.fetched_disk import read_fetched
 from icestake.storage.holdings import held_table
-from icestake.storage.lists import as_list
+from icestake.storage.lists import as_list, marked_if_empty
 from icestake.storage.salvage import named_owner
 
 
@@ -61,4 +61,4 @@ def collect(config: Config, folder: Path, ids: Mapping[int, str]) -> tuple[int, 
 def _listed(config: Config, marks: set[bytes], readings: Sequence[tuple], ids: Mapping[int, str]) -> pa.Table:
     """Each row names the disk's survey, since last season's disk can be read under this season's file."""
     survey = next(iter(surveys_of(marks, config.survey)), config.told.survey)
-    return as_list(held_table([(config.told.id, readings)], ids), survey)
+    return marked_if_empty(as_list(held_table([(config.told.id, readings)], ids), survey))

@@ -10,9 +10,11 @@ import json
 import logging
 import os
 import re
-from collections.abc import Sequence
+import shutil
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import numpy as np
 import shapely
@@ -58,6 +60,29 @@ def withdraw_inspection(runs: Sequence[Path], name: str) -> None:
             raise UserError(f"cannot record the withdrawal in {run}: {error.strerror}") from error
 
 
+def carry_inspections(source: Path, out: Path) -> list[Path]:
+    """Adds one folder's inspections and withdrawals to another's, and returns the files that do not count.
+
+    It reads a copy, since a reader writes in the register.
+    """
+    try:
+        with TemporaryDirectory() as folder:
+            copy = Path(folder)
+            for name in (name for name in (INSPECTIONS_FOLDER, REGISTER_FOLDER) if (source / name).is_dir()):
+                (copy / name).mkdir()
+                for path in filter(Path.is_file, listed(source / name, "*")):
+                    shutil.copyfile(path, copy / name / path.name)
+            for name in (withdrawn := _withdrawn([out, copy])):
+                _register(out, name + _WITHDRAWN)
+            for name in (sound := {each.name for each in read_inspections([copy], warn=lambda *_: None)}):
+                make_folder(out / INSPECTIONS_FOLDER)
+                write_whole(_file_of(out, name), _file_of(copy, name).read_bytes())
+                _register(out, name + _ENTERED)
+    except OSError as error:
+        raise UserError(f"cannot take the inspections of {source} into {out}: {error.strerror}") from error
+    return [path for path in listed(source / INSPECTIONS_FOLDER, "*.json") if path.stem not in sound | withdrawn]
+
+
 def _file_of(run: Path, name: str) -> Path:
     return run / INSPECTIONS_FOLDER / f"{name}.json"
 
@@ -94,7 +119,7 @@ def _withdrawn(runs: Sequence[Path]) -> set[str]:
     return names
 
 
-def read_inspections(runs: Sequence[Path]) -> list[Inspection]:
+def read_inspections(runs: Sequence[Path], warn: Callable[..., None] = log.warning) -> list[Inspection]:
     """Those that any of the folders has and none has withdrawn, oldest first. A damaged one is named instead."""
     found, withdrawn = {}, _withdrawn(runs)
     for run, path in ((each, file) for each in runs for file in listed(each / INSPECTIONS_FOLDER, "*.json")):
@@ -103,16 +128,16 @@ def read_inspections(runs: Sequence[Path]) -> list[Inspection]:
         try:
             content = path.read_bytes()
         except OSError as error:
-            log.warning("%s cannot be read (%s), so it lifts no bar", path, error.strerror)
+            warn("%s cannot be read (%s), so it lifts no bar", path, error.strerror)
             continue
         if _name_of(content) != path.stem:
-            log.warning("%s is damaged or was edited, so it lifts no bar; remove it, and record it again", path)
+            warn("%s is damaged or was edited, so it lifts no bar; remove it, and record it again", path)
             continue
         if not (censuses := _censuses(run)):
             with suppress(OSError):  # it may have been copied here without its entry
                 _register(run, path.stem + _ENTERED)
         elif path.stem not in set.intersection(*censuses) and not listed(run / REGISTER_FOLDER, path.stem + _ENTERED):
-            log.warning("%s may have been removed and put back, so it lifts no bar; record it again if it holds", path)
+            warn("%s may have been removed and put back, so it lifts no bar; record it again if it holds", path)
             continue
         facts = json.loads(content)
         area = shapely.from_wkt(facts["area"])
