@@ -53,7 +53,7 @@ def find_sources(paths: Sequence[Path], out: Path, problems: list[str]) -> list[
         found += _search(path, out, seen, problems)
         if len(found) + len(problems) == count and not path.is_dir():
             raise UserError(f"{path} is not a file of parcels, a stake's disk or a CSV list of readings")
-    logs = {log_of(path, ending) for kind, path in found if kind == Kind.DISK for ending in ("-wal", "-shm")}
+    logs = {log_of(path, ending) for kind, path in found if kind == Kind.DISK for ending in ("-wal", "-shm", "-twin")}
     problems += [
         f"{path} belongs to a stake's disk that is not beside it under the same name"
         for kind, path in found
