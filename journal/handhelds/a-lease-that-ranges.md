@@ -28,6 +28,9 @@ The third row is the time until the silent stake's lease lapses, which ranging c
 | after one restart | 2% |
 | a strip of four rows, with one stake moved while running | 33%, since the doubts cut it in two |
 
+`python -m benchmarks.handhelds faults --stakes 200 --seeds 1301-1304` gave a median coverage of 35.5% before and 39.4% after, with 0.0013% and 0.0003% unsafe.
+The second build has every change of that day, so this shows no more than that the cost is small.
+
 **What failed.**
 - Ranging in every round on batteries whose frames collide. It cost 4% on 25 stakes, so I kept it. On 48, an independent tester (a model) found 9 to 14% of the stakes shown in place of 44%, and more false cuts.
   All neighbours share one appointment with a stake. Such stakes now keep the slow watch, and that run shows 40%.

@@ -119,6 +119,7 @@ class Incarnation:
         )
         if timetable and takes_turns(model):
             self._mapper.lease.silence.keep_turns(tag_of(own), part_of)
+        self._failure_detector.has_pulsed = self._mapper.lease.silence.has_heard
         self._unranged = UnrangedLinks(neighbours, alarms, model, self._failure_detector.sought)
         if self._is_on_battery and model.sheet.radio.collisions:
             self._failure_detector.is_unranged = self._unranged.is_suspect

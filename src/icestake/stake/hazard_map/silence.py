@@ -109,6 +109,11 @@ class SilenceWatch:
         from_s = due_s - self._period_s - self._trip_s
         self._watched.setdefault(tag & _NAME, _Watched(tag, until_s, from_s, from_s, self._period_s, 1, dead, True))
 
+    def has_heard(self, tag: int, since_s: float) -> bool:
+        """Whether this radio has had any frame from that stake since then."""
+        each = self._watched.get(tag & _NAME)
+        return bool(each and each.tag == tag and each.heard_s > since_s and not (each.is_expected and each.frames))
+
     def keep(self, is_kept: Callable[[int, float], bool]) -> None:
         """Goes on watching only some, by their tags and when they were heard."""
         self._watched = {name: each for name, each in self._watched.items() if is_kept(each.tag, each.heard_s)}

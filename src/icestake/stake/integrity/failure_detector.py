@@ -128,6 +128,7 @@ class FailureDetector:
         self._wake_s = math.inf  # for its cases
         self.quiet: dict[int, tuple[float, float]] = {}  # by address: when each would be suspect with another, or alone
         self.is_unranged: Callable[[int], bool] | None = None  # by address. Set where questions jam the common window
+        self.has_pulsed: Callable[[int, float], bool] = lambda *_: False  # by tag, since a time: for a handheld
         self._is_among_strangers = True  # it has heard no neighbour of an earlier life
         self._answers = 0  # that it still owes to questions about itself
         self._has_news = False  # for the radio or the record
@@ -451,7 +452,8 @@ class FailureDetector:
         if self.is_unranged and self.to_range():
             has_company &= any(self.is_unranged(watch.address) for watch, _ in cases)
         for watch, case in cases:
-            chance = self._chance(watch) if case.unanswered > 2 else 1.0
+            is_heard = self.has_pulsed(watch.address & _TAG, max(case.first_s, now_s - FRESH * beat_s))
+            chance = self._chance(watch) if case.unanswered > 2 and not is_heard else 1.0
             is_torn = has_company and self._is_asking(watch) and chance <= ALSO_SURE
             is_sure = case.told or is_torn or (chance <= SURE and now_s - case.first_s >= ANSWERING * beat_s)
             missing = sum(self._is_together(case, first_s) for first_s in firsts_s.values()) if is_sure else 0
