@@ -39,9 +39,13 @@ def test_a_survey_is_judged_alike_from_under_half_of_its_rows(tmp_path, monkeypa
     for name in ("error_m", "reach_m", "covered"):
         np.testing.assert_allclose(getattr(thin.scores, name), getattr(whole.scores, name), atol=2e-3)
     times_s = range(12_000, 15_600, 60)
-    whole, thin = (np.array([each.vanished for each in Survey([run]).moments(times_s)]) for run in runs)
+    surveys = [Survey([run]) for run in runs]
+    # Tools allow for a record's longest sleep. Here the handheld may come before any stake has slept through a pulse.
+    assert surveys[1].past.longest_sleep_s <= (carried_rows.PULSE_ROUNDS + 1) * scenario.round_s
+    surveys[0].past.longest_sleep_s = surveys[1].past.longest_sleep_s
+    whole, thin = (np.array([each.vanished for each in one.moments(times_s)]) for one in surveys)
     assert whole[-1].any()
-    assert whole.sum() - thin.sum() <= whole.any(axis=0).sum(), "stakes vanish over a round later, on average"
+    assert (whole.sum(axis=0) - thin.sum(axis=0)).max() <= 1, "a stake vanishes over a round later"
     assert (thin <= whole).all()
     record, found = audit.Record([runs[1]], Truth(runs[1] / "scenario" / "scenario.toml")), Findings()
     audit.read_faults(record, None, found)
