@@ -277,9 +277,11 @@ class Incarnation:
     def _take_ranges(self, now_s: float, ranges_m: Sequence[float | None]) -> None:
         has_readings = self._ranger.take(now_s, ranges_m, self._reception.seat)
         self.displacement.take(now_s, self._ranger.results)
+        asked, read = self._ranger.exchanges
         if self._mapper.lease.is_held(now_s):
-            asked, _ = self._ranger.exchanges
-            self._mapper.spot_checks.take(now_s, asked, self._ranger.results, self._unranged.failing())
+            unbarred = [each for each in self._ranger.results if (each[0].address, "cut") not in self._alarms.standing]
+            self._mapper.spot_checks.take(now_s, asked, unbarred, self._unranged.failing())
+        self._unranged.review(now_s, asked, read)
         self._follow_failed_exchanges(now_s)
         for peer, _ in self._ranger.results if self._gear.is_pulsing or self._is_on_battery else ():
             self._failure_detector.note_answer(peer.address, now_s)
@@ -349,7 +351,6 @@ class Incarnation:
 
     def _follow_failed_exchanges(self, now_s: float) -> None:
         unranged, ranger = self._unranged, self._ranger
-        unranged.review(now_s, *ranger.exchanges)
         silent = filter(None, map(self.neighbours.peers.get, self._failure_detector.to_range()))
         ranger.probe([*unranged.to_probe, *silent], now_s)
         if unranged.doubts_own_links:

@@ -114,10 +114,10 @@ class UnrangedLinks:
         self.to_probe += [each.peer for each in raised if each.tries % BURST_TRIES]
 
     def failing(self) -> list[Peer]:
-        """Links that are heard, and fail more often than the data sheet explains, whatever the others do."""
+        """Links that are heard, fail more often than the data sheet explains, and have no alarm yet."""
         heard = [each for each in self._failures.values() if each.tries >= COMPANY_TRIES and each.heard_s > each.ripe_s]
         is_sure = len(heard) > 1 and self._least_loss ** sum(each.tries for each in heard) <= CHANCE
-        return [each.peer for each in heard if is_sure]
+        return [each.peer for each in heard if is_sure and not each.is_raised]
 
     def is_suspect(self, address: int) -> bool:
         return address in self._failures and self._failures[address].tries >= SUSPECT_TRIES

@@ -27,7 +27,7 @@ class Interval:
         self.results: list[Result] = []
         self.slot_s = self.probe_s = math.inf  # when the next regular result is due, and any other
         self.due_s: float | None = None  # of the next result of any kind; None until it is worked out again
-        self.has_grown = False  # while a full log could not record it
+        self.grown = 0  # results running that showed growth, while a full log could not record it
         self.probes = 0  # in a row
         self.link: LinkRange | None = None  # as last seen
         self.offs_m: list[float] = []  # how far its last two results were off the trend of their time ...

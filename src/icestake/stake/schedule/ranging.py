@@ -35,6 +35,7 @@ TOLERANCE_M, MOST_TOLERANCE_M = 0.1, 0.4  # by which a link may leave its trend;
 TREND_SIGMAS = 1.5  # ... or by so many of the trend's own deviations, or each false departure would breed the next
 GROWN_SIGMAS = 2.0  # of one result, on top of the most tolerance. See journal/crevasses/a-full-log-hid-gaps.md
 GROWN_TRIES = 4  # such a result counts as so many failed exchanges, since loss does not explain it
+SURELY_GROWN = 3  # results running. After fewer, the limit stays whole, or one noisy result would lead to an alarm
 BLURRED = 0.4  # of a link's whole error, bias included: a trend that is this sure needs no early reading
 SUSPECT, MAX_PROBES, PROBE_ROUNDS = 0.55, 4, 2  # results this near to being off the trend are soon followed by more
 PROBING_ROUNDS = 7  # by appointments, a quiet peer is tried from so long before it would be suspect: twice at least
@@ -444,8 +445,9 @@ class Ranger:
             return False
         allowed_m = MOST_TOLERANCE_M + GROWN_SIGMAS * math.sqrt(self._noise_m2)
         interval = self._intervals[peer]
-        interval.has_grown = range_m - peer.link.at(peer.asked_s) > allowed_m / (1 + interval.has_grown)
-        return interval.has_grown
+        has_grown = range_m - peer.link.at(peer.asked_s) > allowed_m / (1 + (interval.grown >= SURELY_GROWN))
+        interval.grown = (interval.grown + 1) * has_grown
+        return has_grown
 
     def _next_slot_s(self, peer: Peer, after_s: float) -> float:
         """Each link has its own fixed times, so that a day's normal point is much like the last."""
