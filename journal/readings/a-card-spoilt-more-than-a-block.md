@@ -19,3 +19,6 @@ Blank margins of 64 KiB keep the rows from other files. A card may still map the
 
 An independent tester (a model) suspected both from the code. On a small file system of its own, the stake exited with 2 on its lock, or with a traceback on its socket, and so refilled nobody.
 It now locks the file for reading, and goes without its socket until it can make one. It then ran and read its disk in all six cases: read-only, no inodes and no space, each after a kill and a clean stop.
+
+An independent tester (a model) then found that such a stake kept back a reading whose answer it had not stored. It offered nothing before a commit had worked, since its last row might never have been synced.
+A row that is in the twin was synced, so those are now offered. A host's disk that is full from its stake's boot still keeps them back until it takes a write.

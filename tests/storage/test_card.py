@@ -16,9 +16,12 @@ from icestake.engines.device.disk import own_disk
 from icestake.engines.device.upkeep import first_listener, put_back
 from icestake.stake.ledger.disk import Changes, DiskError, Entry
 from icestake.stake.ledger.ledger import Ledger
+from icestake.stake.ports import Reading
+from icestake.storage.card import CardDisk
 from icestake.storage.fetched_disk import read_fetched
 from icestake.storage.sqlite import SqliteDisk, disk_path, read_disk, read_entries
 from icestake.storage.twin import MARGIN_BYTES, read_twin
+from tests.stake.ledger.net import Net
 from tests.storage.test_power_cuts import BLOCK_BYTES, copy_of, log_end, spoil_block
 from tests.storage.test_sqlite import some
 
@@ -125,3 +128,21 @@ def test_a_disk_of_which_only_the_twin_is_left_gets_its_readings_back(disk, tmp_
     for ending in "", "-wal":
         mishap(Path(f"{copy}{ending}"))
     assert after_a_boot(copy) == set(read_entries(disk.path))
+
+
+@pytest.mark.parametrize("is_in_twin", [True, False])
+def test_a_card_that_takes_no_writes_offers_an_unanswered_reading_that_it_knows_to_be_synced(tmp_path, is_in_twin):
+    net = Net([(0, 1)], loss=0)
+    asker, peer = net.nodes
+    net.run(20)
+    path, reading = disk_path(tmp_path, asker.name), Reading(asker.address, peer.address, 600.0, 40.0)
+    with closing(CardDisk(path, b"") if is_in_twin else SqliteDisk(path)) as disk:
+        disk.commit(Changes(enter=[Entry(peer.address, reading, unconfirmed=True)]))
+    with (
+        patch("icestake.storage.sqlite._connect_to_write", side_effect=DiskError),
+        closing(CardDisk(path, b"")) as disk,
+    ):
+        net.restart(asker, disk)
+        net.wipe(peer)
+        net.run(50)
+    assert list(peer.disk) == [reading] * is_in_twin

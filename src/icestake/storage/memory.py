@@ -94,6 +94,9 @@ class MemoryDisk:
     def jotted(self) -> bytes:
         return self._note
 
+    def kept_elsewhere(self) -> list[Entry]:
+        return []
+
     def is_synced(self) -> bool:
         return True
 

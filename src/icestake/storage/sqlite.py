@@ -170,7 +170,6 @@ class SqliteDisk:
             _finish_setting_aside(self.path)
 
     def kept_elsewhere(self) -> list[Entry]:
-        """Rows to add to what is sound of a damaged file."""
         return []
 
     def finish(self) -> None:

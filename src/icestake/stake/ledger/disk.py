@@ -117,5 +117,8 @@ class Disk(Protocol):
     def is_synced(self) -> bool:
         """False if what it shows may have been written without a sync. The next commit that works mends that."""
 
+    def kept_elsewhere(self) -> list[Entry]:
+        """Its rows by a second file, which is written after each sync. These are synced, whatever `is_synced` says."""
+
     def set_aside(self) -> None:
         """Moves damaged contents out of the way, and starts again with what is sound of them."""

@@ -70,6 +70,9 @@ class Exchange:
         self._answers: list[tuple[Reply, bytes, bool, int]] = []
         if book.is_synced:
             self._resume()
+        else:  # the disk may never take a write again, and the other ends may have acknowledged these and lost them
+            synced = {entry[:2] for entry in disk.kept_elsewhere() if entry.is_asked_by(own) and not entry.reading.key}
+            self._send_new([each for each in self._unconfirmed() if each[:2] in synced], self._booted_s, Cargo.REOFFER)
 
     def measured(self, reading: Reading) -> None:
         entry, link = Entry(reading.b, reading, unconfirmed=True), self.outbox.links.get(reading.b)

@@ -186,6 +186,7 @@ class Outbox:
         """A stranger counts as silent until it is heard."""
         link = self.link(entry.peer)
         link.tries = max(link.tries, (SILENT_TRIES + 1) * is_stranger)
+        link.offers.remove(entry.reading)
         link.offers.put(entry.reading, cargo)
         link.offered_s[entry.reading] = now_s
         self._has_submissions |= bool(entry.reading.key)
