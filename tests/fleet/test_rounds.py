@@ -3,6 +3,7 @@ import re
 import pytest
 
 from tests.fleet.test_provision import provision
+from tests.fleet.test_settings import settings
 
 
 @pytest.mark.parametrize(
@@ -16,3 +17,9 @@ def test_a_round_too_short_for_readings_is_refused_and_one_that_works_is_named(t
         provision(tmp_path, "--start", "2027-07-03", radio=radio, round_s=round_s - less).exit_code for less in (5, 0)
     ]
     assert codes == [2, 0]
+
+
+def test_so_is_a_change_of_settings_after_which_stakes_would_take_none(tmp_path):
+    assert provision(tmp_path, "--start", "2026-07-03", radio={"range_m": 500}).exit_code == 0
+    result = settings(tmp_path / "fleet", "radio.bandwidth_bps=200", "--collected")
+    assert result.exit_code == 2 and "takes none" in result.output

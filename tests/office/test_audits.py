@@ -6,6 +6,7 @@ from icestake.office.spool import Arrival
 from icestake.stake.ledger.disk import Changes, Entry
 from icestake.stake.ports import DAY_S, Reading
 from icestake.stake.uplink.audits import Audits
+from icestake.stake.uplink.parcels import code_of
 from icestake.storage.memory import MemoryDisk
 from tests.office.desk import A, B, parcel, values
 
@@ -22,7 +23,7 @@ def repeated(desk, audits):
     """The readings that the stake sends again in a day."""
     spool, sent = desk.gateway("uplink", 0, NOW_S), []
     while asked := audits.due(NOW_S):
-        spool.append(NOW_S, [Arrival(NOW_S, *asked)])
+        spool.append(NOW_S, [Arrival(NOW_S, each) for each in asked])
         assert desk.take("uplink").exit_code == 0
         if any([audits.take_receipt(code) for code in spool.new_receipts()]):
             spool.append(NOW_S, [Arrival(NOW_S, parcel(list(audits.lacking)))])
@@ -46,3 +47,14 @@ def test_an_office_that_lacks_only_what_no_parcel_holds_asks_for_nothing(desk):
     desk.gateway("uplink", 0, NOW_S - 3600, parcel(DAILY))
     audits = audits_of([*DAILY, Reading(A, B, 19 * DAY_S, 40.0, "é" * 64)])
     assert repeated(desk, audits) == audits.due(NOW_S + DAY_S / 2) == [] != audits.due(NOW_S + DAY_S)
+
+
+def test_a_stake_that_restarts_with_a_week_sent_again_goes_on_with_the_rest_and_then_stops_asking(desk):
+    first = audits_of(DAILY)
+    for _ in range(5):
+        assert first.take_receipt(code_of(*first.due(NOW_S)))
+        desk.gateway("uplink", 0, NOW_S, parcel(list(first.lacking)))
+        first.lacking.clear()
+    restarted = Audits(A, first._disk, 120)
+    assert repeated(desk, restarted) and desk.held() == values(DAILY)
+    assert [len(restarted.due(NOW_S + day * DAY_S)) for day in range(1, 6)] == [2, 2, 2, 1, 1]

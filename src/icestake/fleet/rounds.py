@@ -14,19 +14,26 @@ from icestake.stake.ports import StakeConfig
 LONGEST_NAMED_S = 2400
 
 
+def obstacle(told: StakeConfig, xy: np.ndarray) -> str:
+    """Why some stake could take no readings, if so."""
+    return _obstacle(told, _most_in_earshot(told, xy))
+
+
 def refuse_short_rounds(told: StakeConfig, xy: np.ndarray, source: object) -> None:
-    """Judges by the stake with the most others in earshot, as if they all came before it on the air."""
+    if why := _obstacle(told, others := _most_in_earshot(told, xy)):
+        longer = range(5 * math.ceil(told.round_s / 5), LONGEST_NAMED_S + 1, 5)
+        enough = next((each for each in longer if not _obstacle(replace(told, round_s=each), others)), None)
+        cure = f"round_s = {enough}" if enough else f"No round of up to {LONGEST_NAMED_S} s"
+        raise UserError(f"{source}: {why}. {cure} would do")
+
+
+def _most_in_earshot(told: StakeConfig, xy: np.ndarray) -> int:
     placed = xy[np.isfinite(xy[:, 0])]
     counts = cKDTree(placed).query_ball_point(placed, told.sheet.radio.range_m, return_length=True)
-    others = int(counts.max(initial=1)) - 1
+    return int(counts.max(initial=1)) - 1
 
-    def obstacle(round_s: float) -> str:
-        return obstacle_of(means_for(replace(told, round_s=round_s)), others, range(others), round_s)
 
-    if why := obstacle(told.round_s):
-        longer = range(5 * math.ceil(told.round_s / 5), LONGEST_NAMED_S + 1, 5)
-        cure = next((f"round_s = {each} would do" for each in longer if not obstacle(each)), None)
-        raise UserError(
-            f"{source}: a stake with {others} others in earshot {why}. "
-            + (cure or f"No round of up to {LONGEST_NAMED_S} s would do on this budget and bandwidth")
-        )
+def _obstacle(told: StakeConfig, others: int) -> str:
+    """As if they all came before it on the air."""
+    why = obstacle_of(means_for(told), others, range(others), told.round_s)
+    return why and f"a stake with {others} others in earshot {why}"

@@ -19,6 +19,7 @@ from icestake.engines.device.refill import means_for
 from icestake.errors import UserError
 from icestake.files import listed, write_whole
 from icestake.fleet.provision import PROVISIONED, STAKE_FILE
+from icestake.fleet.rounds import obstacle
 from icestake.office.authority import KEY_FILE
 from icestake.stake.ports import DataSheet, StakeConfig
 from icestake.stake.radio import air
@@ -91,6 +92,8 @@ def _refuse_harm(first: StakeConfig, changed: StakeConfig, fleet: Path) -> None:
             f"that leaves a stake {left:.0f} bytes a round, which is too few to pass on a notice that takes it back. "
             "Check radio.budget_bytes_per_hour and radio.bandwidth_bps"
         )
+    if (why := obstacle(changed, stakes.xy)) and not obstacle(first, stakes.xy):
+        raise UserError(f"after that, {why}")
 
 
 def _round_bytes(told: StakeConfig) -> float:
