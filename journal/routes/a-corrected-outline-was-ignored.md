@@ -12,3 +12,11 @@ Refusing was the other choice. It would keep a host down because someone had ope
 **Cost.** Until all hosts have restarted or been given the new file, the field tools refuse folders that show different ground, as before.
 
 **Tests:** `makes_no_other_run_and_is_taken_up` and `keeps_the_mask_of_its_elevations`. The second guards my first attempt's mistake: a rejoining host had not read its sidecars, so all were stale.
+
+## What the first fix broke
+
+Another independent tester (a model) found three faults in it. The first test now covers them.
+
+- An outline that a power cut had emptied replaced the run's sound copy. A file that GDAL cannot open is now passed over, and whatever is replaced is kept in `scenario/former-*/`. The log says which.
+- The engine was handed the copy as it was before, so `RUN/office/` kept the old outline.
+- A `start` that a user had added to the copy was forgiven only while the ground's files were unchanged. Both edits together kept a host down.

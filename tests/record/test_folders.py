@@ -59,8 +59,9 @@ def test_a_run_goes_on_with_a_table_that_an_earlier_release_took_as_it_stood(tmp
         assert start_run(load_to_rejoin(str(path), None, out), out, HOST, rejoin=True).key == begun.key
 
 
+@pytest.mark.parametrize("is_dated", [False, True])
 @pytest.mark.parametrize("is_host", [False, True])
-def test_an_outline_that_was_saved_again_makes_no_other_run_and_is_taken_up(tmp_path, is_host):
+def test_an_outline_that_was_saved_again_makes_no_other_run_and_is_taken_up(tmp_path, is_host, is_dated):
     def save(indent):
         ring = [[-29.8, 79.4], [-29.7, 79.4], [-29.7, 79.6], [-29.8, 79.4]]
         (tmp_path / "ice.geojson").write_text(json.dumps({"type": "Polygon", "coordinates": [ring]}, indent=indent))
@@ -71,10 +72,21 @@ def test_an_outline_that_was_saved_again_makes_no_other_run_and_is_taken_up(tmp_
     begun = start_run(save(None), tmp_path / "run", HOST)
     assert save(2).key == begun.key
     (stale := tmp_path / "run/scenario/outline.geojson.aux.xml").touch()
-    given = load_to_rejoin(str(path), None, tmp_path / "run") if is_host else save(2)
-    assert start_run(given, tmp_path / "run", HOST, True).key == begun.key
+    copy = tmp_path / "run/scenario/scenario.toml"
+    copy.write_text("start = 2027-07-03T00:00:00Z\n" * is_dated + copy.read_text())
+
+    def go_on():
+        given = load_to_rejoin(str(path), None, tmp_path / "run") if is_host else load_scenario(path)
+        return start_run(given, tmp_path / "run", HOST, True)
+
+    running = go_on()
+    assert running.key == begun.key and running.files["outline.geojson"] == (tmp_path / "ice.geojson").read_bytes()
     assert (tmp_path / "run/scenario/outline.geojson").read_text() == (tmp_path / "ice.geojson").read_text()
     assert not stale.exists()
+    assert next(copy.parent.glob("former-*/outline.geojson")).read_bytes() == begun.files["outline.geojson"]
+    (tmp_path / "ice.geojson").write_text("")
+    assert go_on().files == running.files
+    assert (tmp_path / "run/scenario/outline.geojson").read_bytes() == running.files["outline.geojson"]
 
 
 def test_a_host_that_rejoins_keeps_the_mask_of_its_elevations(tmp_path):

@@ -5,6 +5,7 @@ import json
 import logging
 import os
 import tomllib
+import zlib
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import replace
@@ -15,6 +16,7 @@ from icestake.errors import UserError
 from icestake.files import write_whole
 from icestake.world.document import read_bytes
 from icestake.world.scenario import SCENARIO_FILE, Scenario, load_scenario
+from icestake.world.sidecars import can_be_opened
 
 log = logging.getLogger(__name__)
 
@@ -51,14 +53,15 @@ def start_run(scenario: Scenario, out: Path, details: dict[str, Any], rejoin: bo
     description = {"version": VERSION, "scenario": scenario.name, "digest": scenario.digest, **details}
     if rejoin and (out / RUN_FILE).exists():
         held = read_run(out)
-        begun = scenario if held.get("digest") == scenario.digest else load_run_scenario(out)
+        others = (name for name in scenario.files if not name.startswith(_GROUND))
+        is_same = held.get("digest") == scenario.digest or all(_has_copy(scenario, name, out) for name in others)
+        begun = scenario if is_same else load_run_scenario(out)
         differing = ["scenario"] * (begun.essence != scenario.essence)
         differing += [key for key in details if held.get(key) != description[key]]
         if not differing:
-            take_ground(scenario, out)
-            if begun is scenario:
+            if is_same:
                 _mend_copy(scenario, out)
-            return begun
+            return _with_ground(begun, _renew_ground(scenario, out))
         raise UserError(
             f"{out} holds another run, with a different {differing[0]}. To go on with that run, give what it was "
             f"begun with, as in {out / RUN_FILE}; for a new run, choose another --out"
@@ -80,9 +83,35 @@ def load_to_rejoin(name: str, seed: int | None, out: Path) -> Scenario:
     with suppress(UserError):
         begun = load_scenario(out / SCENARIO_FOLDER / SCENARIO_FILE, as_run=True)
         if (given := load_scenario(name, seed, as_run=True)).essence == begun.essence:
-            ground = {file: content for file, content in given.files.items() if file.startswith(_GROUND)}
-            return replace(begun, name=name, files=begun.files | ground, sources=given.sources)
+            return _with_ground(replace(begun, name=name), given)
     return load_scenario(name, seed)
+
+
+def _ground_of(scenario: Scenario) -> dict[str, bytes]:
+    return {name: content for name, content in scenario.files.items() if name.startswith(_GROUND)}
+
+
+def _with_ground(scenario: Scenario, other: Scenario) -> Scenario:
+    if other is scenario or not (ground := _ground_of(other)):
+        return scenario
+    return replace(scenario, files=scenario.files | ground, sources=other.sources)
+
+
+def _renew_ground(scenario: Scenario, out: Path) -> Scenario:
+    """Returns the scenario whose ground the run then has. What is replaced is kept."""
+    folder, files = out / SCENARIO_FOLDER, _ground_of(scenario) | scenario.sidecars
+    held = {path.name: path.read_bytes() for path in folder.glob("*") if path.name.startswith(_GROUND)}
+    if changed := [name for name in files if held.get(name, files[name]) != files[name]]:
+        for key, path in scenario.sources.items():
+            if key.startswith("ground.") and not can_be_opened(path):
+                log.warning("%s cannot be read, so maps go on with the copy in %s", path, folder)
+                return load_run_scenario(out)
+        (former := folder / f"former-{zlib.crc32(b''.join(sorted(held.values()))):08x}").mkdir(exist_ok=True)
+        for name, content in held.items():
+            write_whole(former / name, content)
+        log.warning("maps now use the scenario's %s; the run's copy is kept in %s", " and ".join(changed), former)
+    take_ground(scenario, out)
+    return scenario
 
 
 def take_ground(scenario: Scenario, out: Path) -> None:
@@ -105,15 +134,21 @@ def take_ground(scenario: Scenario, out: Path) -> None:
 def _mend_copy(scenario: Scenario, out: Path) -> None:
     for name, content in scenario.files.items():
         path = out / SCENARIO_FOLDER / name
-        with suppress(OSError):
-            if (held := path.read_bytes()) == content or (name == SCENARIO_FILE and _is_annotated(held, content)):
-                continue
+        if name.startswith(_GROUND) or _has_copy(scenario, name, out):
+            continue
         try:
             path.parent.mkdir(exist_ok=True)
             write_whole(path, content)
         except OSError as error:
             raise UserError(f"{path} is damaged, and cannot be written again: {error.strerror}") from error
         log.warning("%s was damaged or missing, and is written again", path)
+
+
+def _has_copy(scenario: Scenario, name: str, out: Path) -> bool:
+    with suppress(OSError):
+        held, content = (out / SCENARIO_FOLDER / name).read_bytes(), scenario.files[name]
+        return held == content or (name == SCENARIO_FILE and _is_annotated(held, content))
+    return False
 
 
 def _is_annotated(copy: bytes, original: bytes) -> bool:

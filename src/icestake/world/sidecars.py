@@ -23,6 +23,19 @@ def sidecars(path: Path, name: str, is_raster: bool) -> dict[str, bytes]:
     return files
 
 
+def can_be_opened(path: Path) -> bool:
+    """By GDAL, as a raster, as shapes or as a table."""
+    import pyogrio  # slow to load
+    import rasterio
+
+    with warnings.catch_warnings(action="ignore"):
+        with suppress(rasterio.errors.RasterioError), rasterio.open(path):
+            return True
+        with suppress(pyogrio.errors.DataSourceError, pyogrio.errors.DataLayerError):
+            return len(pyogrio.list_layers(path)) > 0
+    return False
+
+
 def _raster_files(path: Path) -> list[Path]:
     import rasterio  # slow to load
 
