@@ -14,4 +14,4 @@ A keeper also counted as full for good, if an offer of a lost host's log was wit
 
 **Left.** The three proper copies grow with the survey. A copy that was saved into RUN at a stop stays there, and beats to former stand-ins go on.
 
-**Tests.** `tests/engines/host/replication/test_pruning.py`. `benchmarks.cluster` held on 69 fresh seeds of 8, 12 and 24 hosts.
+**Tests.** `tests/engines/host/replication/test_pruning.py`. `benchmarks.cluster` held on 69 fresh seeds of 8, 12 and 24 hosts. With the wait cut to 4 s, it held on 20 more, which dropped 2,488 copies.

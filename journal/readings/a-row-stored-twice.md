@@ -31,4 +31,4 @@ Its offer looks like a later row of the same value. Asking about it, [as for a s
 Refusing every offer that has a later twin is not safe either, since a log can repeat a value. But the slot `inherited` can name the very rows that the old release left unanswered, and now does.
 A stake refuses an earlier twin of those alone, in every life. `test_a_logs_row_that_an_earlier_release_had_yet_to_deliver_is_not_stored_again` has 30 draws at 60% loss, with up to two more restarts.
 
-**Left.** A replaced host withholds those rows while a machine that may keep its readings is out of reach. If both ends of a link have lost a reading for good, a restarted host hands its row out anew, under another id.
+**Left.** A replaced host withholds those rows while a machine that may keep its readings is out of reach. A row that both ends had lost was thought to be handed out anew after a restart. One run of a lone host did not show that, since a start gives `acks/` back to the stakes first.
