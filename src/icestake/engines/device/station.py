@@ -185,7 +185,7 @@ class Station:
             self._poll(left_s, takes_requests=False)  # the stake takes nothing between `listen` and `speak`
         notices = []
         if self._updates:
-            self._updates[0].lead_s = stake.now_s - now_s
+            self._updates[0].lead_s = self._status.lead_s = stake.now_s - now_s
             notices = self._updates[0].speak(self._updates[1])
         output = stake.speak(radio.take_ranges())
         for payload in (*output.payloads, *notices):

@@ -28,6 +28,7 @@ class Status:
         self._woke_s, self._logged_s = 0.0, -math.inf
         self._alarms: set[tuple[int, str]] = set()
         self._fill = 0.0
+        self.lead_s = 0.0  # of the survey's time over the clock
         self._wakes = 0
         self._ports = {"radio": radio.port} | ({"gps": receiver.port} if receiver else {})
         self._altimeter = altimeter
@@ -63,7 +64,7 @@ class Status:
         return {
             "stake": self._told.id,
             "address": f"{address(self._told.id):012x}",
-            "t_s": self._clock.now_s(),
+            "t_s": self._clock.now_s() + self.lead_s,
             "estimate": self._estimate and self._carried(self._estimate),
             "alarms": [{"about": f"{about:012x}", "kind": kind} for about, kind in sorted(self._alarms)],
             "devices": {role: problem or "working" for role, problem in problems.items()},
