@@ -21,3 +21,6 @@ with a flag that beats any count of clocks. A stake that seems to have been off 
 **Still open** of K25 and K118: stakes that range before the word reaches them misdate those readings, and with under two receivers that give the date nothing is corrected.
 
 **Tests:** `tests/stake/test_receivers_time.py`, and the five wrong clocks of `test_clock_poll.py`. The rest is `misdated_far_from_receivers`.
+
+**On real stakes** the date comes from `RMC`. Six processes whose clocks were an hour ahead took the right time from four such receivers, and the one whose readings were listed had misdated none. Their status gave the
+computer's clock as `t_s`, and now gives the survey's time. `GGA` alone corrects nothing, as an independent tester (a model) showed under `air`: its time of day cannot tell an hour's error from a year and an hour's.

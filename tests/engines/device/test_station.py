@@ -10,6 +10,8 @@ import subprocess
 import sys
 from contextlib import ExitStack, closing
 from datetime import UTC, datetime, timedelta
+from functools import partial
+from types import SimpleNamespace
 
 import pytest
 import tomli_w
@@ -23,6 +25,7 @@ from icestake.engines.device.config import load_config
 from icestake.engines.device.disk import own_disk
 from icestake.engines.device.port import Port
 from icestake.engines.device.radio import Radio, pack
+from icestake.engines.device.updates import Updates
 from icestake.engines.device.upkeep import put_back
 from icestake.errors import LaterError, UserError
 from icestake.stake.ledger.disk import Changes, DiskError
@@ -442,3 +445,22 @@ def test_two_running_neighbours_show_that_an_early_clock_is_wrong(config, cable,
 
 def test_the_clock_counts_from_the_surveys_start():
     assert Clock(datetime.now(UTC) - timedelta(days=10)).now_s() // 86400 == 10
+
+
+def test_the_status_gives_the_surveys_time_and_not_a_clock_that_was_found_wrong(config, path, cable, monkeypatch):
+    script = Script(monkeypatch, 9000.0)
+    stake = SimpleNamespace(now_s=5400.0, listen=script.listen, speak=script.speak, read_gauges=lambda _: None)
+
+    def publish(report):
+        raise KeyboardInterrupt(report["t_s"])
+
+    with (
+        own_disk(config),
+        control_socket.listening(config.disk) as listener,
+        closing(Port("", str(cable.path), 9600)) as port,
+    ):
+        running = station.Station(config, script, Radio(port, config.told, script), None, listener)
+        running.follow(Updates(partial(load_config, path), script), lambda _: False)
+        with pytest.raises(KeyboardInterrupt) as stop:
+            running.live(lambda _: stake, publish)
+    assert stop.value.args[0] == pytest.approx(5400, abs=60)
