@@ -10,7 +10,7 @@ Entry: K26, K119
 
 **Cost.** One more file for each stake, and one page for the kernel to write back after each wake. A power cut can take the last note.
 
-**Not mended.** A step that is shorter than the downtime gives the inputs of a shorter downtime. The age that errs old after a plain restart (P94) is the allowance for that. A cap of 50 minutes would pass
+**The limit of any design** remains: a step that is shorter than the downtime gives the inputs of a shorter downtime. The age that errs old after a plain restart (P94) is the allowance for that. A cap of 50 minutes would pass
 both its test and those of hidden steps, but would leave the age too young after a step of one time zone, which is the unsafe side. It was not made.
 
 **Tests:** `test_a_step_back_that_is_two_rounds_longer_than_the_downtime_is_seen`, and `tests/storage/test_jotting.py`.

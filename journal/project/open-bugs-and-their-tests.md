@@ -38,7 +38,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K25, K118 | misdated readings | `misdated_far_from_receivers` | under two receivers that give the date |
 | P94 | an age that errs old | `not_much_too_old` | |
 | K113 | one key, two readings | `all_who_recorded_it_lost_their_disks` | |
-| K36, K121 | unnamed surveys that are planted already | `another_ranging_address` | |
+| K36, K121 | unnamed surveys, in hand-written or older files | `another_ranging_address` | |
 | K27's rest | false crevasses at brinks, behind groups and on rough ice | none | |
 | the rest of page-4, page-5 and K123 | rates, false lines, exit codes | none | |
 | K24 | no `lost` | `vanishes_from_a_crowd` | five together |
@@ -46,7 +46,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K128 | a log's row under two ids | none | |
 | K122 | `plan` is too hopeful | `foresees_its_stakes_own_share` | |
 | K127's rest | a mistyped position | none | |
-| K33, K133 | no secret, or a stolen one | `though_its_only_beacon_lies` | receipts on air |
+| K33, K133 | no secret, or a stolen one | `without_a_secret_is_refused`, `though_its_only_beacon_lies` | receipts on air |
 | K35, K136 | unauthenticated ranging | none | |
 | K29 | a season's storm | none | |
 | K129's rest | a log's three copies only grow | none | |
@@ -54,7 +54,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K131 | `check`'s memory | none | |
 | K43, K137 | a second head start, in a run | `budget_outlasts_the_loss_of_both` | |
 | ice-8 | both copies of a notice are lost | `loses_every_copy_of_its_notice` | |
-| K44, K138 | a radio without `ANSWERED`, on a stake that is planted already | none | |
+| K44, K138 | a radio without `ANSWERED`, with a hand-written or older file | none | |
 | K37, K39, K40, K41 | `recovery` | `test_recovery_misses`, `of_instruments_too`, `with_live_altimeters_such_ground`, `test_audit` | |
 | K38, K141 | `recovery` at full size | none | |
 | K45 | short rounds in a partition | `partition_with_short_rounds` | |

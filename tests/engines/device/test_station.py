@@ -67,7 +67,7 @@ def icestake(*arguments):
     ],
 )
 def test_a_wrong_config_is_refused_with_its_cause(path, old, new, cause):
-    path.write_text('survey = "east"\nunsigned = true' + path.read_text().replace(old, new))
+    path.write_text(path.read_text().replace(old, new))
     result = icestake(path)
     assert result.exit_code == 2 and cause in result.output
 

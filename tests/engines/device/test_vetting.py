@@ -9,6 +9,7 @@ from icestake.stake.stake import Stake
 from icestake.storage.memory import MemoryDisk
 from tests.engines.device.conftest import CONFIG
 from tests.engines.device.test_station import icestake
+from tests.open_bugs.marks import expect_failure
 
 NAME, SECRET, KEY = 'survey = "east"\n', f'secret = "{32 * "a"}"\n', f'office_key = "{64 * "a"}"\n'
 STARTED = 7
@@ -31,12 +32,11 @@ def udp(host):
 @pytest.mark.parametrize(
     ("text", "remedy"),
     [
-        (NAME + CONFIG, "unsigned = true"),
         (SECRET + CONFIG, 'survey = "NAME"'),
         (NAME + SECRET + udp("192.0.2.1"), "private_link"),
         (NAME + SECRET + KEY + udp("radio.invalid"), "private_link"),
     ],
-    ids=["no secret", "no name", "an address", "a host's name"],
+    ids=["no name", "an address", "a host's name"],
 )
 def test_a_new_stake_refuses_unsafe_settings(start, text, remedy):
     for _ in range(2):
@@ -50,21 +50,19 @@ def test_a_new_stake_refuses_unsafe_settings(start, text, remedy):
         NAME + SECRET + udp("[::1]"),
         NAME + SECRET + udp("192.0.2.1") + "private_link = true",
         KEY + udp("192.0.2.1"),
+        CONFIG,
     ],
-    ids=["unsigned", "loopback", "private", "provisioned by 0.9.0"],
+    ids=["unsigned", "loopback", "private", "provisioned by 0.9.0", "written by hand"],
 )
 def test_it_starts_with_safe_ones_or_those_that_are_meant(start, text):
     assert start(text).exit_code == STARTED
 
 
-def test_a_stake_with_an_earlier_releases_disk_goes_on_and_warns(start, config, caplog):
-    with own_disk(config):
-        pass
-    assert start(CONFIG).exit_code == STARTED and "no secret" in caplog.text
-
-
-def test_a_disk_of_this_release_excuses_nothing(start):
-    assert [start(NAME + each + CONFIG).exit_code for each in (SECRET, "")] == [STARTED, 2]
+def test_a_hand_written_file_without_a_secret_is_refused(start, caplog, request):
+    result = start(NAME + CONFIG)
+    assert "no secret" in caplog.text + result.output
+    expect_failure(request, "it may be a planted stake's, so it only warns")
+    assert result.exit_code == 2
 
 
 @pytest.mark.parametrize("rounds", [2, 16])

@@ -8,9 +8,6 @@ from urllib.parse import urlsplit
 
 from icestake.engines.device.config import UDP, Config
 from icestake.errors import UserError
-from icestake.files import make_folder, write_whole
-
-_SUFFIX = ".vetted"  # beside a disk that was begun under these rules
 
 log = logging.getLogger(__name__)
 
@@ -46,20 +43,14 @@ def risks_of(config: Config) -> list[str]:
 def vet(config: Config, path: Path, speedup: float) -> bool:
     """Returns whether these rules bind the device.
 
-    They spare emulated devices, and one that an earlier release may have planted, which a refusal would leave dead.
+    They bind a file with `secret` or `unsigned` at its top, as `provision` writes it, unless its devices are emulated.
+    Any other may be that of a planted stake, which a refusal would leave dead.
     """
     if speedup > 1:
         return False
-    mark, risks = config.disk.with_suffix(_SUFFIX), risks_of(config)
-    with suppress(OSError):  # the stake reports a folder that it cannot use
-        if not config.secret and (config.office_key or (config.disk.exists() and not mark.exists())):
-            for risk in risks:
-                log.warning("%s: %s", path, risk)
-            return False
-    if risks:
+    is_bound, risks = bool(config.secret or config.is_unsigned), risks_of(config)
+    if is_bound and risks:
         raise UserError(f"{path}: {' '.join(risks)}")
-    with suppress(OSError):
-        if not mark.exists():
-            make_folder(mark.parent)
-            write_whole(mark, b"")
-    return True
+    for risk in risks:
+        log.warning("%s: %s", path, risk)
+    return is_bound
