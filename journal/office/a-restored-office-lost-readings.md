@@ -1,6 +1,6 @@
 # A restored office never got its readings again
 
-Entry: K106
+Entry: new; narrows K106
 
 **Found by** reading, and shown in the sim: an office that was put back after 40 hours lacked the first day's readings for good.
 

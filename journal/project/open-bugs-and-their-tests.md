@@ -12,6 +12,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 
 | row | bug | test | not shown |
 | --- | --- | --- | --- |
+| K110's rest | a host's drive that spoils more | `test_copies` | |
 | K101's rest | a late refill of all neighbours | `though_its_links_have_got_worse` | |
 | K104's, K105's rest | few copies of a dead stake's readings | `survivor_and_its_keeper` | scarce and jammed radios; no room for spares |
 | K102's rest | cut-off hosts acknowledge | `nothing_that_they_alone_hold` | a backup that hides the loss |

@@ -1,6 +1,6 @@
 # A card that spoilt more than a block took synced readings
 
-Entry: K110
+Entry: new; narrows K110
 
 **Found by** reading. Spoiling the last 32 KiB of the log took synced commits, so a power cut of both ends could lose a reading.
 

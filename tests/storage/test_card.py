@@ -21,6 +21,7 @@ from icestake.storage.card import CardDisk
 from icestake.storage.fetched_disk import read_fetched
 from icestake.storage.sqlite import SqliteDisk, disk_path, read_disk, read_entries
 from icestake.storage.twin import MARGIN_BYTES, read_twin
+from tests.office import desk as desks
 from tests.stake.ledger.net import Net
 from tests.storage.test_power_cuts import BLOCK_BYTES, copy_of, log_end, spoil_block
 from tests.storage.test_sqlite import some
@@ -146,3 +147,14 @@ def test_a_card_that_takes_no_writes_offers_an_unanswered_reading_that_it_knows_
         net.wipe(peer)
         net.run(50)
     assert list(peer.disk) == [reading] * is_in_twin
+
+
+def test_import_takes_a_twin_with_its_disk_and_names_one_that_is_alone(tmp_path):
+    desk, path = desks.Desk(tmp_path, start=desks.START), disk_path(tmp_path / "data", "s0")
+    desk.disk("data").close()
+    with closing(CardDisk(path, b"")) as disk:
+        disk.commit(Changes(add=desks.READINGS))
+        disk.finish()
+    assert twin_of(path).exists() and desk.take("data").exit_code == 0 and desk.held() == desks.values(desks.READINGS)
+    path.unlink()
+    assert str(twin_of(path)) in desk.take("data").output

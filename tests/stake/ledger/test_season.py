@@ -138,9 +138,9 @@ def parted(seed=0):
     q.neighbours.remove(p)
     p.ledger.copies.hears = lambda neighbour, other: neighbour == keeper.address
     link = set(p.held(q))
-    net.run(50)
+    net.run(60)
     assert not link & set(keeper.disk)
-    net.run(DAY_ROUNDS)
+    net.run(DAY_ROUNDS - 10)
     return net, link
 
 
