@@ -4,6 +4,8 @@ import numpy as np
 from scipy.interpolate import RegularGridInterpolator
 
 from benchmarks import staged
+from benchmarks.gaps.draw import TEMPOS, Story
+from benchmarks.gaps.judge import play
 from icestake.field.survey import Survey
 from tests.field.crevasses.test_figures import cracked, listing
 from tests.field.support import HOUR_S, write
@@ -26,3 +28,12 @@ def test_a_gap_of_a_metre_that_took_a_season_in_rough_flow_is_barred(tmp_path, r
     assert clear.area
     expect_failure(request, "sound ice that is as rough shows such jumps too")
     assert not clear.intersects(flow.line_at(2400 * HOUR_S).centroid)
+
+
+def test_no_part_of_a_slow_gap_between_two_listed_ones_is_clear(tmp_path, request):
+    play(story := Story(431, TEMPOS["season"]), tmp_path)
+    ground = Survey([tmp_path / "run"]).at().ground()
+    open_m = sum(ground.clear.intersection(gap.line(ground.t_s, ground.t_s)).length for gap in story.gaps)
+    assert open_m < 100
+    expect_failure(request, "gaps side by side blur each other's jumps")
+    assert not open_m

@@ -249,3 +249,10 @@ def test_a_crevasse_stays_barred_if_its_stakes_are_reset_to_where_the_old_speed_
     """For 300 unseen days the ice goes 1.85 times as fast."""
     found = crevasses(334, lambda now: np.nan if 24 < now < 325 else 0, reset_day=reset_day)
     assert is_barred(found, 334 + 0.85 * 300)
+
+
+def test_a_long_storm_leaves_its_doubt_once():
+    """Silent stakes go on publishing places, and do not thereby come back each day."""
+    (silent,) = crevasses(54, lambda now: 0, 22, silent_days=lambda now: (now - 22) * (22 < now < 43))
+    (off,) = crevasses(54, lambda now: np.nan if 22 < now < 43 else 0, 22)
+    assert is_barred([silent], 54) and silent.hazard.area < 1.2 * off.hazard.area

@@ -261,7 +261,8 @@ class Inventory:
             flow = last_flow(earlier, banks, self._m_per_day, [jump.t_s for jump in entry.jumps])
 
             def shift_m(at_s: float) -> np.ndarray:
-                return self._published(at_s).xy[banks.stakes] - banks.xy
+                xy, _, age_s = self._published(at_s)
+                return np.where(age_s[banks.stakes, None] < DAY_S, xy[banks.stakes] - banks.xy, np.nan)
 
             is_due = is_whole  # moves that are alike in every span pass for its flow
             is_due |= (np.isfinite(earlier[last_s][banks.stakes, 0]) & np.isnan(shift_m(t_s)[:, 0])).mean() > _MANY_LOST

@@ -15,7 +15,7 @@ from icestake.field.zones.trail import Trail
 
 PARTED = 2.0  # in radio ranges: no clear ground spans a longer link
 _HALF_WIDTH = 0.4  # in radio ranges: the bars of neighbouring links then meet
-_POCKET = 0.3  # likewise, half the width of the widest
+_POCKET = 0.5  # likewise, half the width of the widest
 _GROWTH_SIGMAS = 4.0
 _LINK_GROWTH_M, _MEAN_GROWTH_M = 0.5, 0.1  # the least that is newer evidence: in one link, and in all of a bar's
 
