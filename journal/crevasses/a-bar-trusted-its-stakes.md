@@ -11,7 +11,9 @@ Entry: K9, K10
 **Fix.** The whole fan stays after any outage in which the ice could have gone 15 m, which is five days by default.
 Asking the links whether the stakes still stand in their old holes would have passed the test, and kept bars small. It was not built: a crew that moves all stakes alike changes no link.
 
-**Cost.** After a winter every crevasse keeps its fan, about [22 ha](a-bar-is-swept-to-the-speed-bound.md), until a crew inspects it, and it is never listed as closed. An inspection from before an outage shrinks by the same fan.
+**Cost.** After a winter every crevasse keeps its fan, 32 ha after 150 days, until a crew inspects it, and it is never listed as closed. An inspection from before an outage shrinks by the same fan.
+
+**A bug on the way.** Silent stakes publish places, so in a storm they came back every day, each time with another fan. [The campaign](../checking/three-maps-against-true-gaps.md) showed 274 ha after three weeks, where 13 are due. A place that is a day old now counts as none (`leaves_its_doubt_once`).
 
 ## Moves of under 2.5 m
 

@@ -1,6 +1,8 @@
 # Gaps of a metre that no step showed were clear
 
-Entry: K5
+Entry: new
+
+It narrows K5: even shear no longer hides a gap, but rough flow can, in an outage too.
 
 **Found by** the project's own benchmarks, and an independent reader (a model).
 
@@ -36,7 +38,7 @@ The share of the formerly clear ground that stays clear, in those seasons, with 
 | pieces of the Aletsch | 100% | 95 to 100% | 65 to 83% | 39 to 59% |
 | a short valley at 1.9 m a day | 94 to 100% | 66 to 79% | 60 to 75% | 51 to 71% |
 
-Ice that is still, flows evenly or shears evenly loses nothing. The valley's loss is mostly ice that has stretched by 2%. A first command on 600 stakes and 119 days takes 3 to 4 s more.
+That was measured before lanes between bars were closed, which costs some more. Ice that is still, flows evenly or shears evenly loses nothing. The valley's loss is mostly ice that has stretched by 2%. A first command on 600 stakes and 119 days takes 3 to 4 s more.
 
 ## What failed
 

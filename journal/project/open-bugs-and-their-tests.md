@@ -40,6 +40,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | P94 | an age that errs old | `not_much_too_old` | |
 | K113 | one key, two readings | `all_who_recorded_it_lost_their_disks` | |
 | K36, K121 | unnamed surveys, in hand-written or older files | `another_ranging_address` | |
+| K126's rest | a backup revives inspections of 0.9.0 | `removed_with_its_folder` | |
 | K27's rest | false crevasses at brinks, behind groups and on rough ice | none | |
 | the rest of page-4, page-5 and K123 | rates, false lines, exit codes | none | |
 | K24 | no `lost` | `vanishes_from_a_crowd` | five together |
@@ -59,7 +60,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K37, K39, K40, K41 | `recovery` | `test_recovery_misses`, `of_instruments_too`, `with_live_altimeters_such_ground`, `test_audit` | |
 | K38, K141 | `recovery` at full size | none | |
 | K45 | short rounds in a partition | `partition_with_short_rounds` | |
-| K46 | a field of crevasses | `a_field_of_crevasses_is_found` | |
+| K46 | a field of crevasses | `a_field_of_crevasses_is_found`, `between_two_listed_ones` | widths in a field |
 | K139 | batteries miss the season | `would_last_a_season` | |
 | K140 | a gateway's capacity | none | |
 | K47, K142 | missed targets | `under_four_mib` | all but memory |

@@ -13,6 +13,7 @@ A folder that never had the file withdraws nothing. The same facts can be entere
 
 **Files from 0.9.0** have no entry, so an independent tester (a model) revived one. Entering each as it is read would miss one that was removed before the first command.
 So the first reader of a folder that has `inspections/` and no register writes a census of the names there. A file that turns up later with no entry lifts nothing, and is named. A backup's own census does not outvote it.
+If the whole folder was removed before then, no census is taken, and a backup still revives them.
 
 **Cost.** A copy that has the register and lacks an inspection's file withdraws it, which closes ground.
 

@@ -114,6 +114,11 @@ def test_a_crevasse_stays_barred_when_the_stakes_are_replanted_after_a_winter(by
     assert is_barred(found, 184)
     if not by_m:  # their return adds nothing to the doubt of the winter
         assert found[0].hazard.area < 1.2 * crevasses(175, lambda now: np.nan if now > 24 else 0)[0].hazard.area
+        assert found[0].hazard.area < 330_000
+
+
+def test_a_bar_keeps_its_size_under_stakes_that_never_went_out():
+    assert crevasses(184, lambda now: 0)[0].hazard.area < 1.2 * crevasses(24, lambda now: 0)[0].hazard.area
 
 
 def test_a_crevasse_stays_barred_if_the_ice_sped_up_and_its_stakes_were_set_back():
