@@ -57,7 +57,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K43, K137 | a second head start, in a run | `budget_outlasts_the_loss_of_both` | |
 | ice-8 | both copies of a notice are lost | `loses_every_copy_of_its_notice` | |
 | K44, K138 | a radio without `ANSWERED`, with a hand-written or older file | none | |
-| K37, K39, K40, K41 | `recovery` | `test_recovery_misses`, `of_instruments_too`, `with_live_altimeters_such_ground`, `test_audit` | |
+| K37, K39, K40, K41 | `recovery` | `test_recovery_misses`, `of_instruments_too`, `with_live_altimeters_such_ground`, `test_audit`, `under_a_metre_beside_a_flat_battery` | |
 | K38, K141 | `recovery` at full size | none | |
 | K45 | short rounds in a partition | `partition_with_short_rounds` | |
 | K46 | a field of crevasses | `a_field_of_crevasses_is_found`, `between_two_listed_ones` | widths in a field |

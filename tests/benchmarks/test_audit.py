@@ -25,7 +25,9 @@ from benchmarks.audit.survey import TWIN_IDS, write_crowd, write_survey
 from benchmarks.audit.truth import Truth
 from benchmarks.audit.widening import check_widening
 from icestake.record.check import check_runs
+from icestake.world.scenario import load_scenario
 from tests.open_bugs.marks import expect_failure
+from tests.stake.surveys.test_stake_in_the_sim import judged
 from tests.world.support import write
 
 ROOT = Path(benchmarks.audit.__file__).parents[2]
@@ -56,13 +58,23 @@ def test_it_agrees_with_the_check_on_a_run_with_every_fault(original):
     assert found.figures["estimates without new evidence"] > 100
 
 
-def test_it_agrees_with_the_check_on_flat_batteries_and_ages_that_err_old(tmp_path, monkeypatch, request):
-    monkeypatch.setenv("PATH", str(Path(sys.executable).parent), prepend=os.pathsep)
+def with_flat_batteries(folder):
     stakes = [{"x": 45 * (n % 4) + n, "y": 45 * (n // 4), "gps": int(n in (0, 3, 8, 11))} for n in range(12)]
     restart = {"start_s": 1500, "duration_s": 300, "select": {"ids": ["s5"]}}
     faults = [restart | {"kind": "crash"}, restart | {"kind": "clock", "reset": True, "duration_s": 900}]
     keys = {"duration_s": 9000, "power": {"battery_wh": 0.13}, "radio": {"clock_drift_ppm": 20.0}, "fault": faults}
-    scenario, run = write(tmp_path, [*stakes, {"x": 900, "y": 0, "gps": 0}], {}, **keys), tmp_path / "run"
+    return write(folder, [*stakes, {"x": 900, "y": 0, "gps": 0}], {}, **keys)
+
+
+def test_the_median_error_stays_under_a_metre_beside_a_flat_battery(tmp_path, request):
+    error_m = judged(load_scenario(with_flat_batteries(tmp_path)), tmp_path / "run").series["median_error_m"][119]
+    expect_failure(request, "once its neighbour is flat, a stake has too few links to show which are off")
+    assert error_m < 1
+
+
+def test_it_agrees_with_the_check_on_flat_batteries_and_ages_that_err_old(tmp_path, monkeypatch, request):
+    monkeypatch.setenv("PATH", str(Path(sys.executable).parent), prepend=os.pathsep)
+    scenario, run = with_flat_batteries(tmp_path), tmp_path / "run"
     subprocess.run(["icestake", "run", scenario, "--out", run, "--engine", "sim"], check=True, capture_output=True)
     judge(scenario, [run], None, None, found := Findings())
     missed = found.counts.pop("recovery.recovery", 0)
@@ -73,10 +85,10 @@ def test_it_agrees_with_the_check_on_flat_batteries_and_ages_that_err_old(tmp_pa
     check_form(record, found)
     assert list(found.counts) == ["record.age"]
     series = check_runs(run, central=False).series
-    assert missed <= 1 and series["coverage"][60:130].min() == 1
+    assert missed <= 1 and series["coverage"][60:130].min() == 1 and series["median_error_m"][119] < 1.2
     assert series["median_reach_m"][119:129].max() <= 1.25 * series["median_reach_m"][60:70].mean()
     expect_failure(request, "once its neighbour is flat, a stake has too few links to show which are off")
-    assert not missed and series["median_error_m"][119] < 1
+    assert not missed
 
 
 @pytest.mark.parametrize(
