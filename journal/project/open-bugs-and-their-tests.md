@@ -78,7 +78,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K57 | two wrong receivers | `two_receivers_of_eight` | |
 | K58 | heavy loss closes ground | `keeps_its_place_at_90_percent_loss` | a storm's district |
 | K61 | shear and surges | `stays_open_with_hourly_rounds`, `after_their_ice_slipped`, `a_frozen_receiver_is_named`, `dies_before_a_surge` | |
-| K59, K145 | slow reopening | `the_restart_at_a_change`, `with_a_tight_net`, `outlives_two_wipes` | |
+| K59, K145 | slow reopening | `the_restart_at_a_change`, `with_a_tight_net` | |
 | K60 | radios that come right | `wrong_from_the_start_and_came_right` | |
 | K62 | scarce radios | `on_800_bytes_an_hour`, `an_unusual_data_sheet`, `short_of_bytes_keeps`, `budget_is_lean` | |
 | K63 | loose lobes | `a_ridge_keeps_both_images` | |

@@ -7,19 +7,17 @@ from benchmarks.refills import run_wipes
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
 from icestake.world.scenario import load_scenario
-from tests.open_bugs.marks import expect_failure
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
 
 CASES = Path(__file__).parents[2] / "cases"
 
 
-def test_a_pile_on_fast_ice_outlives_two_wipes_and_the_map_reopens(request):
+def test_a_pile_on_fast_ice_outlives_two_wipes_and_the_map_reopens():
     trial = run_wipes("pile", pile(1.5, 0.02, 1, 25.0))
     assert not trial.broken, trial.breaches()
     assert trial.figures["readings"] > 300 and trial.figures["fullest %"] < 40
     assert trial.figures["all"] < 35
-    expect_failure(request, "beside two blocked links, rival accounts close half of the stakes again for ten rounds")
     assert trial.figures["rounds to reopen"] <= 20
 
 
