@@ -1,12 +1,14 @@
 """What anyone was told is saved stays saved, and what nobody was told holds nothing else up."""
 
+import math
 import random
 from contextlib import suppress
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import pytest
 
 from icestake.errors import CollectFirstError, LaterError, UserError
+from icestake.stake.ledger.backlog import Load
 from icestake.stake.ledger.capacity import Means
 from icestake.stake.ledger.disk import Changes, DiskError, Entry, reading_id
 from icestake.stake.ledger.ledger import Ledger
@@ -20,6 +22,7 @@ from tests.stake.ledger.test_ledger import PAIR, TRIANGLE, assert_settled, deliv
 from tests.stake.ledger.test_season import DAY_ROUNDS, collect
 
 
+@patch.object(Load, "link_limit_bytes", math.inf)  # so that the stakes are full, and not only their link
 def fill_up(net, node, peer):
     """Submits until a collection is needed."""
     with pytest.raises(CollectFirstError):
