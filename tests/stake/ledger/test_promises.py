@@ -31,6 +31,7 @@ def fill_up(net, node, peer):
                 net.submit(node, f"{node.name} {number}".zfill(36), peer, 45.0)
             net.run(number % 2)
     net.run(30)
+    assert min(node.ledger.load.fill, peer.ledger.load.fill) > 0.8  # submissions end just short of 85%
 
 
 @pytest.mark.parametrize("is_answer_heard", [False, True])
