@@ -1,8 +1,8 @@
 # `check` excused gaps at any time
 
-Entry: K125
+Entry: new
 
-That is all of K125 but its last case, which I did not try to reproduce.
+This settles all of K125 but its last case, which I did not try to reproduce.
 
 An independent reader (a model) listed three ways in which `check` passed a record with real gaps. Each exemption was wider than its cause.
 

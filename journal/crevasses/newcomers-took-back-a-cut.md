@@ -1,6 +1,6 @@
 # New stakes beside a gap took back its `cut` alarms
 
-Entry: snow-4
+Entry: new
 
 **Found by** an independent tester (a model). Stakes were planted on the rims of a gap of 18 m, and both maps opened it.
 

@@ -1,6 +1,6 @@
 # One dead stake and a restart closed a survey for good
 
-Entry: mesh-3
+Entry: new
 
 **Found by** an independent tester (a model).
 

@@ -1,6 +1,6 @@
 # A handheld that no stake heard trusted its lease
 
-Entry: snow-3
+Entry: new
 
 **Found by** an independent tester (a model). With a dead transmitter it overheard an edition, and showed a storm's district for 23 rounds.
 

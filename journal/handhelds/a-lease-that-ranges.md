@@ -1,6 +1,6 @@
 # Moves and gaps waited for a calm survey's slow watch
 
-Entry: mesh-4
+Entry: new
 
 K14, K6 and ice-6 are better, and not settled. An independent tester (a model) found mesh-4 and ice-6.
 

@@ -1,6 +1,8 @@
 # Restarts and wipes made the stakes forget a crevasse
 
-Entry: K1, K2
+Entry: K1
+
+It narrows K2.
 
 **Known** from [the earlier fixes](a-crevasse-through-two-wipes.md). An independent tester (a model) added the third case.
 

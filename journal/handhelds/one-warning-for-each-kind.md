@@ -1,6 +1,6 @@
 # A hazard beside the way hid one of its kind ahead
 
-Entry: snow-2
+Entry: new
 
 **Found by** an independent tester (a model). A team 8 m inside the margin drove onto a nunatak with no warning.
 

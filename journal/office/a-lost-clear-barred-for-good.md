@@ -1,6 +1,6 @@
 # A restored office kept an alarm that had been cleared
 
-Entry: desk-1
+Entry: new
 
 **Found by** an independent tester (a model). The office was backed up under a `lost` alarm, and restored after its clear. Two days later it still barred the sound stake.
 

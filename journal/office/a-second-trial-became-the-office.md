@@ -1,6 +1,6 @@
 # A trial became the office, and `--take-over` could do nothing
 
-Entry: admin-3
+Entry: new
 
 It also settles K133's trials and fleets without a key, but not its receipts on air.
 

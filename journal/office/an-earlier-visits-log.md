@@ -1,6 +1,6 @@
 # An earlier visit's log passed for the missing one
 
-Entry: desk-2
+Entry: new
 
 **Found by** an independent tester (a model). A crew's second copy to one stick ended after the `.sqlite`, beside the first visit's `-wal`. `import` exited with 0, without 3 of the disk's 6 readings.
 

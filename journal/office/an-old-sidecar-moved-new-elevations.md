@@ -1,6 +1,6 @@
 # New elevations were read with the old file's sidecar
 
-Entry: admin-2
+Entry: new
 
 **Found by** an independent tester (a model). After the scenario named a new raster, the office put an icefall 550 m off, and routed over it.
 

@@ -14,7 +14,8 @@ My first guess was that frames from a lagging host were dropped as stale. Three 
 
 Both blanks are right, since half its stakes fell silent. So the test was wrong: it read the row that is written while the two hosts stop, each in its own time.
 
-It now judges the newest row while both run, at the same 130 rounds and with the same limits. A map that falls short fails the test, unless the hosts report a real stall since 40 rounds before. It then looks again.
+It now judges the newest row while both run, at the same 130 rounds and with the same limits. A map that falls short fails the test, unless a host has skipped rounds, dropped late frames or fallen a whole round behind since 40 rounds before. It then looks again.
+At first any late round counted. An independent reader (a model) pointed out that this takes only 62 ms, so a busy machine would excuse every bad map.
 
 ## The same mistake elsewhere
 

@@ -68,7 +68,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K30 | fixed altitudes | `an_even_slope_of_3_degrees` | |
 | K42 | a block that slipped | `widens_too_and_reopens` | |
 | K48 | a moving handheld | `on_a_snowmobile` | |
-| K49, K50 | a handheld shows little | `from_sleeping_stakes_within_ten`, `a_hectare_is_clear_beside` | |
+| K49, K50 | a handheld shows little | `a_hectare_is_clear_beside` | |
 | K51, K151 | handhelds and inspections; stored outlines | none | |
 | K52 | false `opening` | `seldom_raises_the_whole_detector`, `at_the_edge_leave_no_gap`, `raise_no_opening` | |
 | K53 | false `cut` | `collide_at_three_appointments` | lost frames on calm batteries, whose case passes since a redraw |

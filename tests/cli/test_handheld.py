@@ -6,6 +6,7 @@ other host's stakes fall silent for a second, so its map is judged while both ho
 """
 
 import json
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
 
 import numpy as np
@@ -49,7 +50,7 @@ def saved(tmp_path_factory):
             hosts.start(index, module="icestake")
         joined_s = max(answer(hosts.runs[0], stake)["t_s"] for stake in MADE.stakes.ids)
         answer(hosts.runs[0], MADE.stakes.ids[0], after_s=joined_s + 90 * ROUND_S)
-        shown_s = eventually(lambda: both_maps(hosts.runs, folder / "team.json"))
+        shown_s = eventually(lambda: both_maps(hosts, folder / "team.json"))
         blank = icestake("handheld", hosts.runs[0], "--at", f"{X + 900},{Y}", "--out", folder / "far.json", code=1)
         outside = icestake("handheld", hosts.runs[0], "--at", f"{X + 9000},{Y}", "--out", folder / "no.json", code=2)
         hosts.stop()
@@ -57,20 +58,31 @@ def saved(tmp_path_factory):
     return folder / "team.json", hosts.runs, shown_s
 
 
-def both_maps(runs, path):
+def both_maps(hosts, path):
     """Saves a visitor's, and gives the time of the team's. They may fall short only if a host has really stalled."""
-    before = stalls(runs)
-    let_pass(runs, 40)
-    visit = CliRunner().invoke(main, ["handheld", str(runs[1]), "--at", f"{X},{Y}", "--out", str(path)])
-    row = read_handhelds(runs)["=team 1"][-1]
+    runs, before, oldest_s = hosts.runs, stalls(hosts.runs), 0.0
+    firsts = np.unique(place(load_run_scenario(runs[0]), 2), return_index=True)[1]
+    with ThreadPoolExecutor(1) as pool:
+        looking = pool.submit(look, runs, path)
+        while not wait([looking], 0.1).done:
+            for run, first in zip(runs, firsts, strict=True):
+                published_s = answer(run, MADE.stakes.ids[first])["t_s"]
+                oldest_s = max(oldest_s, hosts.now_s() - published_s)
+    visit, row = looking.result()
     if visit.exit_code == 0 and covers_both_hosts(runs, clear_of(path), shapely.from_wkb(row["clear"])):
         return row["t_s"]
     let_pass(runs, 40)  # for the hosts' next reports
-    assert stalls(runs) > before, visit.output
+    assert oldest_s > 2 * ROUND_S or stalls(runs) > before, visit.output
+
+
+def look(runs, path):
+    let_pass(runs, 40)
+    visit = CliRunner().invoke(main, ["handheld", str(runs[1]), "--at", f"{X},{Y}", "--out", str(path)])
+    return visit, read_handhelds(runs)["=team 1"][-1]
 
 
 def stalls(runs):
-    return sum(total(run, name) for run in runs for name in ("late_rounds", "skipped_rounds", "frames_late"))
+    return sum(total(run, name) for run in runs for name in ("skipped_rounds", "frames_late"))
 
 
 def let_pass(runs, rounds):

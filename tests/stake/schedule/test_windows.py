@@ -10,7 +10,6 @@ from icestake.stake.model import model_of
 from icestake.stake.ports import DAY_S, DataSheet, PowerSheet
 from icestake.stake.schedule.mesh_time import MeshTime
 from icestake.stake.schedule.windows import Windows
-from tests.open_bugs.marks import expect_failure
 from tests.stake.net import BOX, ROUND_S, reach_m
 from tests.stake.schedule.watched import PLACES, Watched, during, stakes
 
@@ -80,13 +79,11 @@ def test_two_halves_that_restart_apart_with_different_times_merge(tmp_path):
     assert max(offsets_s) - min(offsets_s) < 3
 
 
-def test_a_handheld_gets_its_map_from_sleeping_stakes_within_ten_rounds(tmp_path, request):
+def test_a_handheld_gets_its_map_from_sleeping_stakes_within_ten_rounds(tmp_path):
     team = {"id": "team", "at_s": 198 * ROUND_S, "x": 100.0, "y": 100.0}
     run = Watched(tmp_path, 208, handheld=[team], **HARDWARE)
     clear = shapely.from_wkb(pq.read_table(run.out / "handhelds").sort_by("t_s")["clear"][-1].as_py())
     shown = sum(shapely.contains_xy(clear, z.real, z.imag) for z in PLACES.values())
-    assert shown
-    expect_failure(request, "where frames collide, a handheld shows few of the sleeping stakes")
     assert shown >= 12
 
 
