@@ -39,7 +39,7 @@ The second build has every change of that day, so this shows no more than that t
 - A full log's link never takes its new length, so it was doubted in every edition, more widely than its `cut` barred it. That left 1 ha clear of 2.4. Links that are cut are now left to that alarm.
 - `test_a_survey_is_judged_alike_from_under_half_of_its_rows` took for granted that some stake had slept ten rounds. They first do in round 150, when its handheld comes, and now the longest sleep was six.
   So silenced stakes vanished five to eight rounds later on the thin record, [as was known](../engines/a-seasons-record.md) of such surveys. Allowing the whole record ten rounds did not pass either.
-  The test keeps its run. It now bounds the thin record's allowance at 11 rounds, gives both records the same, and allows each stake one round, and not only their mean.
+  The test keeps its run. It now bounds the thin record's allowance at 11 rounds, gives both records the same, and allows each stake one round, and not only their mean. That alone hid the delay, so [the old assertion is back](../engines/a-thin-record-shows-a-vanished-stake-late.md) as an expected failure.
 
 **Why `cut` is still slow on batteries.** In four traces, a warning had all neighbours check all their links. They then spent their appointments on the link that failed, and had tried it up to 22 times without a verdict.
 It takes other links that answer, at a low loss. I changed nothing there.

@@ -26,6 +26,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K12 | a slipping crack | none | |
 | K13 | restarts behind an outage | none | |
 | ice-6 | a new stake on clear ground | `as_soon_as_check_asks` | |
+| new | [a thin record shows a vanished stake late](../engines/a-thin-record-shows-a-vanished-stake-late.md) | `judged_alike_from_under_half` | stakes that never slept |
 | K16 | a shared offset on thin ground | `mislead_nobody_on_thin_ground` | |
 | K17's rest | a small shared offset is seen late | `seen_before_the_first_map_opens` | one that is never seen |
 | K18 | a district of wrong receivers | `before_the_sound_ones_are_switched_on` | |

@@ -14,10 +14,11 @@ from icestake.world.builtin.layout import Layout
 from icestake.world.builtin.scenarios import survey
 from icestake.world.scenario import load_scenario
 from tests.engines.sim.test_run import table
+from tests.open_bugs.marks import expect_failure
 from tests.world.support import fault, make, pairs
 
 
-def test_a_survey_is_judged_alike_from_under_half_of_its_rows(tmp_path, monkeypatch):
+def test_a_survey_is_judged_alike_from_under_half_of_its_rows(tmp_path, monkeypatch, request):
     plan = survey(Layout(40, 4, 11, speed_m_per_day=2.0), 300)
     others, (x, y) = np.array(plan.stakes.ids)[~plan.stakes.gps].tolist(), plan.stakes.xy[0].tolist()
     kinds = [("pause", 130), ("crash", 130), ("silence", 2400), ("pause", 1500), ("crash", 9000)]
@@ -51,6 +52,12 @@ def test_a_survey_is_judged_alike_from_under_half_of_its_rows(tmp_path, monkeypa
     audit.read_faults(record, None, found)
     audit.check_form(record, found)
     assert found.figures["stake-rounds with no row though running"] == 0
+
+    whole, thin = (np.array([each.vanished for each in Survey([run]).moments(times_s)]) for run in runs)
+    assert whole[-1].any()
+    assert (thin <= whole).all()
+    expect_failure(request, "the field tools take a row that was put off for a sleep, and allow for it")
+    assert whole.sum() - thin.sum() <= whole.any(axis=0).sum(), "stakes vanish over a round later, on average"
 
 
 SLIPS = {
