@@ -31,4 +31,4 @@ Entry: new
 
 **Left.** A backup from a host's last 5 s in touch, or from during the cut, still passes. So does the loss of most machines, in two racks or with no racks, that the rest never heard.
 
-**Tests.** `tests/record/test_accounting.py`, and in `tests/engines/test_lost_together.py` `both_its_keepers`, `have_never_heard` and `killed_and_cleaned`. The first now waits until a survivor's report has word of the three from after the backup.
+**Tests.** `tests/record/test_accounting.py`, and in `tests/engines/test_lost_together.py` `both_its_keepers`, `have_never_heard` and `killed_and_cleaned`. The first now waits until a survivor's report has word of the three from after the backup. The backup with no such word is the expected failure of `backups_do_not_hide_what_a_host`, which needs no real time.

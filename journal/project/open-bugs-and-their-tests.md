@@ -15,7 +15,8 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K110's rest | a host's drive that spoils more | `test_copies` | |
 | K101's rest | a late refill of all neighbours | `though_its_links_have_got_worse` | |
 | K104's, K105's rest | few copies of a dead stake's readings | `survivor_and_its_keeper` | scarce and jammed radios; no room for spares |
-| K102's rest | cut-off hosts acknowledge | `nothing_that_they_alone_hold` | a backup that hides the loss |
+| K102's rest | cut-off hosts acknowledge | `nothing_that_they_alone_hold` | |
+| K102's rest | a backup from the last 5 s hides a loss | `backups_do_not_hide_what_a_host` | a backup from during a cut |
 | K4 | slow crevasses | `a_short_slow_crevasse_is_found`, `took_a_season_in_rough_flow` | |
 | K6 | a late `cut` | `cannot_be_ranged_is_cut_within` | |
 | K8, K111 | the office's lease | `though_its_news_is_held_up` | |

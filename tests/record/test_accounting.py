@@ -14,6 +14,7 @@ from icestake.storage.releases import Releases, save_releases
 from icestake.world.run_folder import start_run
 from tests.engines.host.support import line
 from tests.engines.test_lost_together import keys, listed
+from tests.open_bugs.marks import expect_failure
 from tests.world.support import make
 
 ALL, RACK, OTHERS = range(4), (0, 1), (2, 3)
@@ -37,6 +38,14 @@ class Hosts:
                 self._report(host, group)
             self._copy(group)
 
+    def acknowledge_between_reports(self, host, keeper):
+        self._now_s += 1
+        self._acknowledge(host)
+        self._copy((host, keeper))
+
+    def back_up(self, host):
+        return shutil.copytree(run := self._runs[host], run.with_name(f"backup{host}"))
+
     def end(self, group, is_clean):
         for host in group if is_clean else ():
             self._log(host, sign(Sign.ENDED, self._now_s))
@@ -48,8 +57,8 @@ class Hosts:
         for part in parts:
             shutil.rmtree(self._runs[host] / part)
 
-    def verdict(self):
-        found = gather([run for run in self._runs if run.exists()])
+    def verdict(self, *backups):
+        found = gather([run for run in (*self._runs, *backups) if run.exists()])
         return (
             "doubted" if found.doubts else "whole" if self._acknowledged.keys() <= listed(found) else "silently short"
         )
@@ -146,3 +155,19 @@ def test_a_host_that_has_only_begun_to_restart_is_no_second_loss(hosts, tmp_path
     hosts._start(0)
     next(hosts._logs(0).iterdir()).write_bytes(b"")
     assert hosts.verdict() == "whole"
+
+
+@pytest.mark.parametrize("were_heard_since", [True, False])
+def test_backups_do_not_hide_what_a_host_and_its_keeper_acknowledged_after_them(hosts, request, were_heard_since):
+    backups = [hosts.back_up(host) for host in RACK]
+    if were_heard_since:
+        hosts.run(ALL)
+    hosts.acknowledge_between_reports(*RACK)
+    assert hosts.verdict() == "whole"
+    for host in RACK:
+        hosts.lose(host, "both")
+    assert hosts.verdict() == "doubted"
+    verdict = hosts.verdict(*backups)
+    if not were_heard_since:
+        expect_failure(request, "a backup from after a host's last sign of life passes for its folder")
+    assert verdict == "doubted"
