@@ -155,6 +155,3 @@ An independent tester (a model) replayed all 90 on commit 8da9378b. These did no
 | public-20 | An open bug. Nothing is listed, but stakes raise a false `opening`. | `raise_no_opening` |
 | page-2 | The crevasse's interval holds on all five days. On one of them the script also picks up another line near by, which is listed as `closed`. | `added_up_over_the_stakes_old_holes` |
 | stress-3 | The limit on new keys: two dead hosts are not retired, and others have lost their disks. | `replaced_beside_two_dead_ones` |
-
-## Also open
-
