@@ -574,6 +574,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A receiver's growing backlog passed for current](handhelds/a-growing-backlog-of-fixes.md)
 - [A restart erased a known crevasse from every handheld](handhelds/crevasses-across-restarts.md)
 - [A standing warning about a route hid a new cut](handhelds/a-standing-warning-hid-a-new-cut.md)
+- [A suspicion that came too early is forgotten](handhelds/a-suspicion-that-came-too-early.md)
 - [A way stayed open round the end of a tear](handhelds/a-neck-beside-a-tear.md)
 - [An emulated handheld took late frames for fresh](handhelds/late-frames-passed-for-fresh.md)
 - [Clear ground is a lease](handhelds/clear-ground-is-a-lease.md)

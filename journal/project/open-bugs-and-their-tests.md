@@ -24,7 +24,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K11 | a handheld and a slow crevasse | `30_cm_wide` | |
 | K14's rest | a running move on batteries that collide | `are_off_the_map_as_soon` | two or three rounds on mains |
 | new | a wipe just after a gap | none | |
-| K12 | a slipping crack | none | |
+| K12 | a slipping crack | `slips_fifteen_times` | a crack that runs past its bar's end |
 | K13 | restarts behind an outage | none | |
 | ice-6 | a new stake on clear ground | `as_soon_as_check_asks` | |
 | new | [a thin record shows a vanished stake late](../engines/a-thin-record-shows-a-vanished-stake-late.md) | `judged_alike_from_under_half` | stakes that never slept |
@@ -93,7 +93,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | row | tried | result |
 | --- | --- | --- |
 | K12 | a crack that slips six times as fast as it opens, among 48 stakes 58 m apart | all of it was barred within an hour of the first alarm |
-| K12 | fifteen times as fast, 60 m apart | all of it was barred at once, half an hour after the first alarm |
+| K12 | fifteen times as fast, 60 m apart | all of it was barred at once, half an hour after the first alarm. At 56 m, [one seed of 23 is late](../handhelds/a-suspicion-that-came-too-early.md), and is now the test |
 | K13 | one stake wiped and silenced in a colliding crowd of 81 | safe, since the handheld showed under 2% of the crowd |
 | K13 | a third of a strip wiped and silenced behind 85% loss | safe on 4 seeds |
 | K19 | one of four receivers 5 m off, along a turn of the survey | coverage of 100% on 8 seeds |
