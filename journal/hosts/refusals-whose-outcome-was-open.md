@@ -8,4 +8,6 @@ Entry: K123
 
 **After the run's end.** A client that repeated a call that had timed out got exit 2, though the reading was in `acks/`. `submit` now looks in the folder. It exits with 0 if a lone host recorded the reading, and with 75 if it is stored there but cannot be confirmed. Another host's folder may know nothing of it. So among several hosts it exits with 2 only if the key names another reading there, or both ends' own disks are there and lack it. The cost is that a new reading gets 75 at the other hosts.
 
+**Disks that were never refilled.** An independent tester (a model) emptied a host and ran it to the end behind a cut. Its new disks passed for proof, so a confirmed key got exit 2. Disks now prove nothing if any report in the folder says `lacks_readings`, or cannot be read. So a new reading gets 75 there, even if a later life was refilled.
+
 **Tests.** `test_a_refusal_says_that_the_outcome_is_open_if_an_earlier_life_of_the_other_end_may_hold_the_reading`, `tests/engines/host/test_ended.py`.

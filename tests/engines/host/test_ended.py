@@ -1,5 +1,7 @@
 """A submission that is repeated after the end of the run."""
 
+import json
+
 import pytest
 from click.testing import CliRunner
 
@@ -32,3 +34,17 @@ def test_a_reading_that_may_be_stored_is_not_called_refused(tmp_path, about, has
     calls = ("recorded", "40"), ("waiting", "40"), ("recorded", "41"), ("new", "40")
     results = [CliRunner().invoke(main, ["submit", str(run), "s1", "s0", m, "--reading", key]) for key, m in calls]
     assert [result.exit_code for result in results] == codes
+
+
+@pytest.mark.parametrize(("lacks_readings", "code"), [(False, 2), (True, 75)])
+def test_disks_that_were_never_refilled_do_not_show_that_nothing_was_stored(tmp_path, lacks_readings, code):
+    about = {"hosts": 3, "host": 0}
+    start_run(make(tmp_path, line(2)), run := tmp_path / "run", {"engine": "processes", **about})
+    with RecordWriter(run, "host0") as writer:
+        writer.ack(60.0, "s0", "recorded", "s0", "s1", 40.0)
+    for stake in ("s0", "s1"):
+        sqlite_disk(disk_folder(run), stake, []).close()
+    (run / "hosts").mkdir(exist_ok=True)
+    (run / "hosts" / "0-1.json").write_text(json.dumps({**about, "lacks_readings": lacks_readings}))
+    (run / "finished").touch()
+    assert CliRunner().invoke(main, ["submit", str(run), "s1", "s0", "40", "--reading", "tape"]).exit_code == code

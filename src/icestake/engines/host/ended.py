@@ -6,7 +6,8 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from icestake.errors import LaterError, UserError
+from icestake.errors import LaterError, UserError, noted_in
+from icestake.record.machines import reports_in
 from icestake.record.reader import Record
 from icestake.storage.holdings import not_in, read_holdings
 from icestake.world.run_folder import load_run_scenario, read_run
@@ -34,10 +35,17 @@ def answer_from_record(run: Path, stake: str, peer: str, range_m: float, key: st
         )
     is_taken = any(len(named(rows)) for rows in chain([holdings.table], Record(run).batches("acks")))
     ends = {stake, peer}
-    has_both_disks = ends <= set(holdings.stakes) - set(holdings.from_backup)
+    has_both_disks = ends <= set(holdings.stakes) - set(holdings.from_backup) and _was_always_refilled(run)
     if is_lone or is_taken or has_both_disks or not ends <= set(load_run_scenario(run).stakes.ids):
         raise UserError(ended)
     raise LaterError(
         f"{ended}. It takes no more readings, but an earlier try may have stored {key!r} on other hosts; "
         "see `icestake readings`"
     )
+
+
+def _was_always_refilled(run: Path) -> bool:
+    """The newest report is not enough, since a life that begins after the end waits for no readings."""
+    with noted_in([]):
+        return not any(report.get("lacks_readings") for report in reports_in(run))
+    return False
