@@ -10,6 +10,7 @@ from icestake.record.gathering import gather
 from icestake.record.writer import RecordWriter
 from icestake.stake.ports import Reading, address
 from icestake.storage.ack_log import Ack, Sign, encode, log_files, name_of, sign
+from icestake.storage.lives import Evidence, LoggedLife, Trace, lost_together
 from icestake.storage.releases import Releases, save_releases
 from icestake.world.run_folder import start_run
 from tests.engines.host.support import line
@@ -171,3 +172,9 @@ def test_backups_do_not_hide_what_a_host_and_its_keeper_acknowledged_after_them(
     if not were_heard_since:
         expect_failure(request, "a backup from after a host's last sign of life passes for its folder")
     assert verdict == "doubted"
+
+
+@pytest.mark.parametrize(("back_s", "doubted"), [(-60.0, []), (60.0, [0, 1])])
+def test_hosts_that_are_lost_and_back_before_the_start_have_lost_nothing(back_s, doubted):
+    lives = {(host, 2): LoggedLife(9, back_s, 600.0, 9, is_home=True, machine=host) for host in (0, 1)}
+    assert lost_together(Evidence(lives, {(host, 1): Trace(-600.0) for host in (0, 1)}, {}, 600.0)) == doubted

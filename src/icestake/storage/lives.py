@@ -122,7 +122,7 @@ def _silences(evidence: Evidence) -> Iterator[_Silence]:
                 machine = next((each.machine for each in (life, *later[-1:]) if each.signed_bytes), None)
                 records_s = evidence.recorded_s.get(name), *(each.recorded_s.get(name[1]) for each in later)
                 is_recorded = any(t_s is not None and t_s >= max(life.reported_s, trace.signed_s) for t_s in records_s)
-                if (end_s := min(ends_s, default=math.inf)) > start_s:
+                if (end_s := min(ends_s, default=math.inf)) > max(start_s, 0.0):  # no stake runs before the start
                     yield _Silence(start_s, end_s, host, machine, is_recorded)
             if life.signed_bytes:
                 later.append(life)

@@ -1,6 +1,7 @@
 """Mirrors on a pretend network that loses, repeats and reorders packets."""
 
 import errno
+import math
 import os
 import random
 import shutil
@@ -11,10 +12,11 @@ import pytest
 from icestake.engines.host.addresses import Address
 from icestake.engines.host.replication import replica
 from icestake.engines.host.replication.placement import Keepers
+from icestake.engines.host.replication.pulse import Pulse
 from icestake.engines.host.transport.packets import BODY_BYTES, Kind
 from icestake.stake.ports import Reading
 from icestake.storage import ack_log
-from icestake.storage.ack_log import Ack
+from icestake.storage.ack_log import Ack, Sign
 
 HOSTS = [Address(f"machine{n}", 1) for n in range(6)]
 
@@ -34,7 +36,7 @@ class Machine:
 
     def __init__(self, world, index):
         self.hosts, self.index, self.life, self.beat_s = world.hosts, index, round(1000 * world.now_s), 0.1
-        self.watched, self.handlers, self.heard, self.retired = set(), {}, {}, ()
+        self.watched, self.handlers, self.heard, self.retired = set(), {}, {}, frozenset()
         self.released, self.restored, self._world = [], [], world
         self.mirror = replica.Mirror(self, world.folder / str(index), self._release, self.restored.extend)
 
@@ -116,6 +118,8 @@ def test_what_was_released_comes_back_to_each_lost_machine_in_turn(world):
 
 @pytest.mark.parametrize("unknown", [2, buddies(2)[0]])
 def test_nothing_is_released_by_a_host_that_is_not_yet_known_or_on_its_word(world, unknown):
+    for index in set(world.machines) - {2, buddies(2)[0]} if unknown != 2 else ():  # so that none can stand in
+        world.lose(index)
     world.machines[unknown].mirror.is_known = False
     world.machines[2].mirror.add(acks := some_acks(2, 0, 100))
     world.run(20)
@@ -123,6 +127,43 @@ def test_nothing_is_released_by_a_host_that_is_not_yet_known_or_on_its_word(worl
     world.machines[unknown].mirror.is_known = True
     world.run(20)
     assert world.machines[2].released == acks
+
+
+def test_a_keeper_that_stays_unknown_has_a_stand_in_until_it_is_known(world):
+    owner, keeper = world.machines[2], world.machines[buddies(2)[0]]
+    keeper.mirror.is_known, acks = False, some_acks(2, 0, 30)
+    spans = []
+    for ack in acks:
+        spans.append(owner.mirror.add([ack]))
+        world.run(1)
+    assert owner.mirror.is_well_kept(spans[20])
+    known = [each.mirror for each in world.machines.values() if each not in (owner, keeper)]
+    assert sum(acks[20] in mirror.logged() for mirror in known) >= 2
+    keeper.mirror.is_known = True
+    for index in set(world.machines) - {2, keeper.index}:
+        world.lose(index)
+    world.run(20)
+    owner.mirror.add(later := some_acks(2, 30, 10))
+    world.run(20)
+    assert owner.released == acks + later
+
+
+def test_hosts_that_meet_before_the_start_note_it_on_their_own_disks_and_copy_it_only_later(world):
+    def noted_by(index):
+        paths = (world.folder / str(index)).glob("2-*")
+        entries = (entry.reading for path in paths for _, entry in ack_log.decode(path.read_bytes()))
+        return {entry[0] for entry in entries if entry[1] == Sign.HEARD}
+
+    pulse = Pulse(witness := world.machines[2], witness.mirror, lambda: 0.0)
+    pulse.await_others(lambda: True)
+    for _ in range(5):
+        world.run(1)
+        pulse.beat(-math.inf, 0)
+    assert noted_by(2) >= set(buddies(2))
+    assert not any(map(noted_by, set(world.machines) - {2}))
+    pulse.beat(60.0, 0)
+    world.run(10)
+    assert all(noted_by(buddy) == noted_by(2) for buddy in buddies(2))
 
 
 def test_dead_buddies_are_replaced_by_a_machine_further_off(world):

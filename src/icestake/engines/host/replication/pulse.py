@@ -43,8 +43,9 @@ class Pulse:
             self._mirror.add_synced([_KNOWN] if self._told else [])
         if (self._told, self._retired, self._heard) == (news, network.retired, heard):
             return
-        if not (self._told or reported_s > -math.inf or self._mirror.bytes_of({network.index})):
-            return  # with anything to copy, the first host to start would search all the others for keepers
+        is_early = reported_s == -math.inf and not self._mirror.needs_copies
+        if is_early and not self._mirror.is_known:
+            return
         now_s, machine = self._now_s(), zlib.crc32(network.hosts[network.index].name.encode())
         signs = [] if self._told else [sign(Sign.FOLLOWS, self._born_s, *self._mirror.found)]
         signs += [_KNOWN] if self._mirror.is_known and not self._told else []
@@ -52,6 +53,8 @@ class Pulse:
         signs += [sign(Sign.HEARD, now_s, *name) for name in sorted(heard - self._heard)]
         self._heard = heard
         self._mirror.add_synced([*signs, sign(Sign.ALIVE, now_s, machine, reported_s)])
+        if is_early:  # with anything to copy, the first hosts to start would search all the others for keepers
+            self._mirror.keep_at_home()
         self._told, self._retired = news, frozenset(network.retired)
         if reported_s > -math.inf:
             self.signed_s[network.index, network.life] = reported_s

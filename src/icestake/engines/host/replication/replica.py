@@ -41,6 +41,7 @@ _RESTORE_AGAIN_S = 2.0
 _LOOK_EVERY_S, _LOOK_BYTES = 1.0, 1 << 16
 _FIRST_LOTS, _LATER_LOTS = 16, 2  # of that size go back to the stakes: before they start, and then at a time
 _SILENT_BEATS = 5
+_UNVOUCHED_SILENCES = 5  # a new keeper has that long to hear the others
 _UNREACHABLE_S = 10.0  # until then a silent host may only have stalled, and a submitted reading waits for it
 _FREE_STAND_INS, _MOST_BACKOFF_S = 4, 60.0  # each one beyond those puts off the next by another such silence
 _SPARE_S = 30.0  # a copy that nobody has offered for so long may be spare. No packet about it is still on its way
@@ -125,6 +126,8 @@ class Mirror:
         self._owed_replies: set[tuple[int, Name]] = set()
         self._copied = 0  # how much of this life's log another machine is known to hold
         self._waiting_s: dict[int, float] = {}  # since when each machine has taken nothing that it was offered
+        self._unvouched_s: dict[int, float] = {}  # since when each has called its copy of this life's log all gap
+        self._home_bytes = 0  # this life's log needs no copy until it is longer
         self._damage: dict[Name, _Damage] = {}
         self._idle: dict[Name, _Idle] = {}
         self._lent: set[Name] = set()  # to a reader, which may not be done with them
@@ -189,6 +192,14 @@ class Mirror:
     def owes_earlier(self) -> bool:
         """Whether some of those are yet to be released."""
         return any(held is not self._own for held, _ in self._unreleased())
+
+    @property
+    def needs_copies(self) -> bool:
+        return self.bytes_of({self._own.host}) > self._home_bytes
+
+    def keep_at_home(self) -> None:
+        """What this life has logged so far is copied only along with whatever follows."""
+        self._home_bytes = self._own.size
 
     def has_logged(self, entry: Ack) -> bool:
         """In any life of this host."""
@@ -461,9 +472,10 @@ class Mirror:
     def _takers(self, owner: int) -> set[int]:
         """Those to whom its logs are offered: the keepers, and better ones that may take them again."""
         takers = set(self._chosen(owner))
-        for host in [host for host in self._waiting_s if not self._is_taking(host)]:
+        for host in [host for host in self._waiting_s | self._unvouched_s if not self._is_taking(host)]:
             if not self._is_heard(host):
-                del self._waiting_s[host]
+                self._waiting_s.pop(host, None)
+                self._unvouched_s.pop(host, None)
             elif host in self._eligible(owner):
                 takers.add(host)
         self._network.watched.update(takers)
@@ -500,9 +512,10 @@ class Mirror:
                     self._widen_s = now_s + min(backoff_s, _MOST_BACKOFF_S)
         if not chosen:
             search.alone_s = now_s
+        needs_copies = self.needs_copies if is_own else self.bytes_of({owner})
         if keepers.are_best(chosen):
             search.short_s = None
-        elif search.short_s is None or must_wait or not self.bytes_of({owner}):  # the first to start need not call all
+        elif search.short_s is None or must_wait or not needs_copies:  # the first to start need not call all
             search.short_s = now_s
         if now_s - search.asked_s >= self._silent_s / _SILENT_BEATS:
             search.asked_s = now_s
@@ -536,7 +549,9 @@ class Mirror:
         return self._is_heard(host) and self._is_taking(host)
 
     def _is_taking(self, host: int) -> bool:
-        """A machine with a full disk is heard, and stores nothing."""
+        """A machine with a full disk is heard, and stores nothing. One that stays unknown vouches for nothing."""
+        if self._clock() - self._unvouched_s.get(host, math.inf) >= _UNVOUCHED_SILENCES * self._silent_s:
+            return False
         return self._clock() - self._waiting_s.get(host, math.inf) < self._silent_s
 
     def _is_heard(self, host: int) -> bool:
@@ -555,6 +570,8 @@ class Mirror:
 
     def _offer(self, host: int, name: Name) -> None:
         held, now_s = self._logs[name], self._clock()
+        if held is self._own and held.size <= self._home_bytes and not self.needs_copies:
+            return
         stream = self._stream(host, name)
         if stream.held < held.size:
             self._behind.add(host)
@@ -640,6 +657,10 @@ class Mirror:
             self._waiting_s.pop(host, None)
         if (owner, life) == (self._own.host, self._own.life):
             self._copied = max(self._copied, size)
+            if self.is_known and stream.gaps == [(0, stream.held)]:
+                self._unvouched_s.setdefault(host, self._clock())
+            else:
+                self._unvouched_s.pop(host, None)
 
     def _stream(self, host: int, name: Name) -> _Stream:
         return self._streams.get((host, name)) or self._streams.setdefault((host, name), _Stream())
@@ -647,6 +668,7 @@ class Mirror:
     def _forget(self, host: int) -> None:
         """A host in a new life may have lost its disk, so it is offered everything again."""
         self._streams = {key: stream for key, stream in self._streams.items() if key[0] != host}
+        self._unvouched_s.pop(host, None)
         self._waiting_s.pop(host, None)
 
     def _log(self, name: Name) -> AckLog:
@@ -678,7 +700,7 @@ def _lots(held: AckLog) -> Iterator[bytes]:
 def _holding(held: AckLog, may_vouch: bool) -> bytes:
     """How far this copy of a log goes, and its gaps. If there are too many for a packet, the last ones count as one.
 
-    One that is not vouched for is called all gap, so that its sender goes on asking, and seeks no stand-in.
+    One that is not vouched for is called all gap, so that its sender goes on asking, and is slow to seek a stand-in.
     """
     gaps = sorted(held.gaps.items()) if may_vouch else [(0, held.size)]
     if len(gaps) > _MOST_GAPS:
