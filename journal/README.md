@@ -136,6 +136,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Silence acquitted a receiver](receivers/silence-acquitted-a-receiver.md)
 - [The default GPS error, against real stations](receivers/the-default-error-against-real-stations.md)
 - [The mesh as a witness to a fix](receivers/the-mesh-as-a-witness.md)
+- [Two hints of a shared offset close their districts](receivers/hints-of-a-shared-offset.md)
 - [Two of three receivers stay in doubt](receivers/two-of-three-receivers-stay-in-doubt.md)
 - [What lost fixes leave behind](receivers/scars-and-speed-after-a-gap.md)
 - [Word of a dispute reaches the whole survey](receivers/word-of-a-dispute.md)
@@ -145,7 +146,9 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A block that rifts away leaves its regions](faults/a-block-that-rifts-away.md)
 - [A checkpoint under a new box](faults/a-checkpoint-under-a-new-box.md)
 - [A district of long radios](faults/a-district-of-long-radios.md)
+- [A false `lost` after a replanting, and false `cut` alarms](faults/three-false-alarms-of-silence.md)
 - [A faster mesh, and what `recovery` is made of](faults/pace-and-recovery.md)
+- [A flat battery beside biased links](faults/a-flat-battery-beside-biased-links.md)
 - [A flood of bars silenced the stakes that carried it](faults/a-flood-of-bars-silenced-stakes.md)
 - [A group carried out of earshot](faults/a-group-carried-out-of-earshot.md)
 - [A heading that was measured elsewhere](faults/a-borrowed-heading.md)
@@ -154,6 +157,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A pose from before a move](faults/a-pose-from-before-a-move.md)
 - [A relay that had lost its patch](faults/a-relay-that-lost-its-patch.md)
 - [A replanted group took its old place again](faults/a-group-back-in-its-old-place.md)
+- [A replanted group took its old place back](faults/a-replanted-rim-carried-its-old-place.md)
 - [A replanted stake called its old neighbours lost](faults/lost-after-a-replanting.md)
 - [A restart forgot a faulty radio](faults/a-restart-forgot-a-faulty-radio.md)
 - [A restart forgot a vanished neighbour](faults/restart-forgot-a-vanished-neighbour.md)
@@ -178,6 +182,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [False `moved` alarms](faults/false-moved-alarms.md)
 - [False alarms](faults/false-alarms.md)
 - [Groups that are moved outwards](faults/groups-that-are-moved-outwards.md)
+- [Ice that outruns its speed bound](faults/ice-that-outruns-its-bound.md)
 - [Ice that sinks where it lies](faults/ice-that-sinks.md)
 - [It takes a quorum of anchors to show an outage](faults/a-quorum-of-anchors.md)
 - [Naming a move without a new place](faults/a-move-without-a-new-place.md)
@@ -213,6 +218,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Peers beside a dense net](radio/peers-beside-a-dense-net.md)
 - [Peers that can be ranged](radio/peers-that-can-be-ranged.md)
 - [Quiet neighbours waited for each other](radio/quiet-neighbours.md)
+- [Real stakes take no head start](radio/real-stakes-take-no-head-start.md)
 - [Sifting a crowd delayed a new peer](radio/sifting-delayed-a-peer.md)
 - [Stakes that expect collisions](radio/stakes-that-expect-collisions.md)
 - [Taking turns](radio/taking-turns.md)
@@ -232,6 +238,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A clock that was 29 hours off passed for right](clocks/a-clock-that-is-whole-turns-off.md)
 - [A clock whole turns behind passed for right](clocks/the-checksum-counts-the-turns.md)
 - [A radio's queue dragged the survey's time](clocks/queued-frames-dragged-the-time.md)
+- [A recorded claim won at a lone boot](clocks/a-recorded-claim-won.md)
 - [A step back to after the last entry went unseen](clocks/the-last-wake-is-noted.md)
 - [A waiting submission was dated by a wrong clock](clocks/submissions-dated-by-a-wrong-clock.md)
 - [A wiped stake that was a turn ahead came back late](clocks/a-wiped-stake-that-was-a-turn-ahead-came-back-late.md)
@@ -396,11 +403,13 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 
 ## Engines, CPU and sleep
 
+- [`plan` promised more days than were measured](engines/plan-promised-too-many-days.md)
 - [A full disk hung one stake of each emulator](engines/a-log-line-in-a-stakes-socket.md)
 - [A low gear](engines/a-low-gear.md)
 - [A pause used up a stake's promised wake](engines/a-wake-that-a-pause-used-up.md)
 - [A season's record](engines/a-seasons-record.md)
 - [A stake's process grew past its limit](engines/a-stake-grew.md)
+- [A thin record shows a vanished stake late](engines/a-thin-record-shows-a-vanished-stake-late.md)
 - [Compiling the kernels on many cores](engines/compiling-on-many-cores.md)
 - [Eleven days of `season-small`](engines/eleven-days-of-a-season.md)
 - [Engines that follow events](engines/engines-that-follow-events.md)
@@ -449,7 +458,10 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [The central bound: exact marginals, shared errors and proven mirrors](checking/central-bound.md)
 - [The ideal observer did not start](checking/the-ideal-observer-did-not-start.md)
 - [The promises of 0.9.0, against clients' histories](checking/the-promises-of-0.9.0.md)
+- [Three maps against the true gaps](checking/three-maps-against-true-gaps.md)
 - [Two runs of one scenario were taken for one](checking/two-runs-taken-for-one.md)
+- [Upgrading a fleet of 0.9.0](checking/upgrading-a-fleet-of-0.9.0.md)
+- [What the fixes since 0.9.0 cost](checking/what-the-fixes-since-0.9.0-cost.md)
 - [What the outside audit found in 0.6.0](checking/audits-of-0.6.0.md)
 
 ## Crevasses
@@ -469,8 +481,10 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A gap that frames still cross](crevasses/frames-beyond-ranging.md)
 - [A gap that tears its links, on the central map](crevasses/a-torn-gap-on-the-central-map.md)
 - [A gap that tore most links was not listed](crevasses/gaps-that-tear-links.md)
+- [A handheld never barred a crack below the least rate](crevasses/cracks-below-the-least-rate.md)
 - [A host with no second machine saw no new crevasse](crevasses/lone-host-saw-no-crevasse.md)
 - [A late reading changed the past](crevasses/a-late-reading-changed-the-past.md)
+- [A line through a step measured nothing](crevasses/a-line-through-a-step-measured-nothing.md)
 - [A link's opening rate and its interval](crevasses/link-rates.md)
 - [A log that stops across a line](crevasses/a-log-that-stops-across-a-line.md)
 - [A lost host's folder took away the bar of a gap on its border](crevasses/a-lost-folder-took-a-bar-away.md)
@@ -482,6 +496,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A replanting lost a crevasse's width](crevasses/a-replanting-lost-a-width.md)
 - [A route could lie wholly inside a gap that had silenced its far bank](crevasses/a-gap-that-silenced-its-bank.md)
 - [A snapshot dropped submitted readings, and changed others](crevasses/a-snapshot-changed-submitted-readings.md)
+- [A withdrawn cut hid a leap from the central map](crevasses/a-withdrawn-cut-hid-a-leap.md)
 - [An edge that only slid was listed as a short crack](crevasses/a-sliding-edge-was-a-short-crack.md)
 - [An id can pass to another crevasse](crevasses/ids-of-crevasses.md)
 - [Crevasses that are missed](crevasses/crevasses-that-are-missed.md)
@@ -492,6 +507,9 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Gaps that the central map left clear](crevasses/gaps-in-slow-logs.md)
 - [Gaps whose banks slide, or that step twice](crevasses/gaps-that-slide-or-step-twice.md)
 - [Ground stayed clear until a detector recognised a crevasse](crevasses/close-on-evidence.md)
+- [Listing a gap took bars away from its tip](crevasses/a-listing-took-bars-away.md)
+- [New holes that lined up were a measured crevasse](crevasses/holes-that-lined-up.md)
+- [New stakes beside a gap took back its `cut` alarms](crevasses/newcomers-took-back-a-cut.md)
 - [New stakes on a gap's rims lifted its bar](crevasses/new-stakes-lifted-a-gaps-bar.md)
 - [One glitch closed a third of a survey for a day](crevasses/a-glitch-that-looked-like-a-break.md)
 - [Planting more stakes closed a crevasse](crevasses/more-stakes-closed-a-crevasse.md)
@@ -564,9 +582,11 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A gap that was judged after its ground was drawn](handhelds/a-gap-judged-after-its-ground-was-drawn.md)
 - [A handheld forgot a crevasse whose banks were wiped in turn](handhelds/a-crevasse-through-two-wipes.md)
 - [A handheld showed ground whose news could not reach it](handhelds/ground-whose-news-could-not-come.md)
+- [A handheld that no stake heard trusted its lease](handhelds/a-lease-that-nobody-granted.md)
 - [A handheld watched only the ends of a Garmin route](handhelds/half-a-garmin-route-was-watched.md)
 - [A handheld with a slow clock dropped the stakes' alerts in silence](handhelds/a-wrong-clock-dropped-the-news.md)
 - [A handheld's map comes sooner](handhelds/a-handhelds-map-comes-sooner.md)
+- [A hazard beside the way hid one of its kind ahead](handhelds/one-warning-for-each-kind.md)
 - [A killed host lost its last rows of `handhelds/`](handhelds/handheld-rows-after-a-kill.md)
 - [A late piece of a far tile never arrived](handhelds/holes-in-far-tiles.md)
 - [A map that rests](handhelds/a-map-that-rests.md)
@@ -577,14 +597,18 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A suspicion that came too early is forgotten](handhelds/a-suspicion-that-came-too-early.md)
 - [A way stayed open round the end of a tear](handhelds/a-neck-beside-a-tear.md)
 - [An emulated handheld took late frames for fresh](handhelds/late-frames-passed-for-fresh.md)
+- [An unusable stake stood on clear ground for an hour, with no fault](handhelds/a-stake-that-never-gave-a-word.md)
 - [Clear ground is a lease](handhelds/clear-ground-is-a-lease.md)
 - [Gaps that opened while nobody could say so](handhelds/a-gap-that-opened-in-a-pause.md)
 - [Getting the map to a team by radio](handhelds/map-by-radio.md)
 - [Handhelds show clear ground over restarted stakes](handhelds/handhelds-after-restarts.md)
 - [Listeners pool their silence](handhelds/listeners-pool-their-silence.md)
+- [Moves and gaps waited for a calm survey's slow watch](handhelds/a-lease-that-ranges.md)
 - [News of a hazard stopped at stakes that were still settling](handhelds/hazards-stopped-at-busy-stakes.md)
 - [News that keeps its deadline](handhelds/news-that-keeps-its-deadline.md)
 - [Old maps that passed for new](handhelds/old-maps-that-passed-for-new.md)
+- [One dead stake and a restart closed a survey for good](handhelds/a-dead-stakes-place-was-forgotten.md)
+- [Restarts and wipes made the stakes forget a crevasse](handhelds/bars-that-only-memory-held.md)
 - [Stakes cannot doze under a standing handheld](handhelds/no-dozing-under-a-handheld.md)
 - [Stakes that no word knew of stood on clear ground](handhelds/stakes-that-no-word-knew-of.md)
 - [The rim's word goes inwards](handhelds/a-rims-word-goes-inwards.md)
@@ -594,6 +618,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 
 - [`import` passed over sources, or dropped sound rows with damaged ones](office/sources-were-passed-over.md)
 - [`import` trusted whatever SQLite made of a copied disk](office/fetched-disks-were-trusted.md)
+- [`kept/` hid damage to the readings](office/kept-hid-damage.md)
 - [A buffered GGA sentence passed for a new fix](office/buffered-gga-sentences.md)
 - [A byte-order mark changed the secret](office/a-secret-with-a-byte-order-mark.md)
 - [A disk that 0.9.0 took back never imported whole](office/a-disk-that-was-taken-back.md)
@@ -601,9 +626,12 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A fleet had no secret unless one was asked for](office/fleets-had-no-secret.md)
 - [A hung receiver's sentence passed for current](office/a-hung-receiver.md)
 - [A list could add to a reading, replace it, or be another survey's](office/a-reading-had-two-values.md)
+- [A real stake started on unsafe settings](office/unsafe-settings-started.md)
 - [A real stake's first start needed 410 MB](office/memory-of-the-first-start.md)
 - [A replacement took no notice](office/a-replacement-took-no-notice.md)
 - [A restored folder gave a notice's number twice](office/a-restored-folder-reused-a-number.md)
+- [A restored folder got ahead of its fleet](office/a-restored-folder-got-ahead.md)
+- [A restored office kept an alarm that had been cleared](office/a-lost-clear-barred-for-good.md)
 - [A restored office never got its readings again](office/a-restored-office-lost-readings.md)
 - [A restored office routed over a known gap](office/renewals-named-no-news.md)
 - [A resumed real stake took old frames for news](office/old-frames-after-a-pause.md)
@@ -611,8 +639,11 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A stake handed over to a release that could not start it](office/a-release-that-could-not-start.md)
 - [A stake whose folder was replaced by a copy has no socket and no lock](office/a-stakes-folder-replaced-by-a-copy.md)
 - [A stake wrote on to files that had been removed](office/files-removed-while-open.md)
+- [A stake's file outlasted its notice](office/a-file-outlasted-its-notice.md)
 - [A stalled reader stopped a real stake](office/a-stalled-reader-stopped-a-stake.md)
+- [A trial became the office, and `--take-over` could do nothing](office/a-second-trial-became-the-office.md)
 - [A wiped stake on a battery missed the notice](office/a-wiped-sleeper-missed-the-notice.md)
+- [Added and late stakes got wrong files](office/added-and-late-stakes-got-wrong-files.md)
 - [An earlier visit's log passed for the missing one](office/an-earlier-visits-log.md)
 - [An office's map showed the planting waypoints as the truth](office/waypoints-shown-as-the-truth.md)
 - [An office's old parts passed for new ones](office/old-parts-passed-for-new.md)
@@ -620,13 +651,17 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Any folder gave receipts](office/any-folder-gave-receipts.md)
 - [Any user of a stake's computer could read the fleet's secret](office/anyone-could-read-a-stakes-secret.md)
 - [Changing a running fleet](office/changing-a-running-fleet.md)
+- [Five things that `import` and `status` passed over](office/what-import-left-behind.md)
 - [Gateways: getting what stakes know to an office](office/gateways.md)
+- [New elevations were read with the old file's sidecar](office/an-old-sidecar-moved-new-elevations.md)
 - [News went with a restart, or waited though its route was back](office/news-was-lost-or-late.md)
 - [One real stake](office/one-real-stake.md)
 - [Rehearsing real devices](office/rehearsing-real-devices.md)
 - [Reset clocks undid a change of settings](office/a-reset-clock-undid-a-change.md)
 - [Sound GGA sentences were refused, and empty ones taken](office/gga-fields.md)
 - [The battery's days assumed a sleep that never came](office/a-computer-that-never-slept.md)
+- [The office kept the old radios](office/the-office-kept-the-old-radios.md)
+- [The office knew that it lacked news, and still showed the ground as clear](office/missing-news-left-ground-clear.md)
 - [The office under faults](office/office-under-faults.md)
 - [The office's clear ground is a lease](office/the-offices-lease.md)
 - [Two offices' parts of one name and size passed for copies](office/two-offices-parts-of-one-size.md)
