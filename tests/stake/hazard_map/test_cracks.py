@@ -12,7 +12,6 @@ from icestake.field.survey import Survey
 from icestake.record.alarms import standing_alarms
 from icestake.record.handhelds import read_handhelds
 from icestake.record.reader import Record
-from tests.open_bugs.marks import expect_failure
 from tests.world.support import make
 
 HOUR_S, COLUMNS, ROWS = 3600, 8, 6
@@ -115,15 +114,12 @@ def test_a_crack_that_slips_six_times_as_fast_as_it_opens_among_few_stakes_is_ba
     assert not any(clear.intersection(LINE).length for clear in glacier.clear(44))
 
 
-def test_a_crack_that_slips_fifteen_times_as_fast_as_it_opens_among_few_stakes_is_barred(tmp_path, request):
+def test_a_crack_that_slips_fifteen_times_as_fast_as_it_opens_among_few_stakes_is_barred(tmp_path):
     surge = {"kind": "surge", "start_s": 6 * HOUR_S, "factor": 3, "select": EAST}
     glacier = Glacier(tmp_path, 50, [surge], speed=0.8 / 15, slip=-15, stretch=1.12, round_s=600, seed=942)
     assert glacier.standing
     assert all((each["stake"] in glacier.west) != (each["about"] in glacier.west) for each in glacier.raised)
-    glacier.assert_barred_from(49)
-    assert max(clear.intersection(LINE).length for clear in glacier.clear(44)) < 165
-    expect_failure(request, "both ends of a silent link suspect it, and the later has forgotten the other's word")
-    assert not any(clear.intersection(LINE).length for clear in glacier.clear(44))
+    glacier.assert_barred_from(44)
 
 
 @pytest.mark.parametrize("width_m", [65, 100])

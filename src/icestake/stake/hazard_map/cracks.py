@@ -26,6 +26,7 @@ from icestake.stake.hazard_map.opening import (
     is_sharp,
     one_sided,
 )
+from icestake.stake.hazard_map.suspicions import Suspicions
 from icestake.stake.hazard_map.vicinity import (
     TAG,
     Vicinity,
@@ -33,7 +34,6 @@ from icestake.stake.hazard_map.vicinity import (
     gaps_in,
     reminders_in,
     suspicion,
-    suspicions_in,
     tag_in,
 )
 from icestake.stake.ledger.disk import Changes, Disk, DiskError, peer_of
@@ -52,7 +52,6 @@ MOST_LINKS = MAX_PEERS + MAX_STRAYS
 SOON_ROUNDS = 12  # until it looks through readings that came late
 VOTING_ROUNDS = 5 * tears.VOTE_ROUNDS  # after a step, the links are counted in every wake for so long
 WARNED_ROUNDS = 80  # after a neighbour has told of an open link; it does so again in each edition
-FEWEST_CHANGED = 3  # by the counts of a suspected link's two ends, which both count it. One link alone may misread
 SHARP_ALONE, SHARP_WARNED, SHARP_SUSPECTED = 4.0, 2.0, -1.0  # in variances: by which a slow crack must beat a band
 STRANGERS = 3  # with so many peers, and none that it knew when it raised them, a stake has been carried elsewhere
 _SLOT, _COMPANY_SLOT = "opening", "opening company"
@@ -82,6 +81,7 @@ class CrackWatch:
         self._excused_s: dict[int, float] = {}  # ... and until when their links' steps therefore count for nothing
         self._denied: set[int] = set()  # those to be told the same of this stake
         self._suspected: dict[int, int] = {}  # links that wait for their far end's word, and how many change with each
+        self.suspicions = Suspicions(model)
         self.slipped: set[int] = set()  # links that a crack seems to cross. They are barred, but raise no alarm
         self._parted: set[int] = set()  # those of them that all their growth shows, as of the last look
         self._has_past = False  # the logs may hold readings that no look has seen
@@ -148,10 +148,17 @@ class CrackWatch:
                 elif address not in self._closed_m:
                     self._told_m[address] = closed * self._model.range_unit_m
                 self.due_s = now_s
-        if changed := suspicions_in(body).get(self._vicinity.tag):
-            for address in self._suspected.keys() & self._histories.keys():
-                if address & TAG == tag_in(body) and changed + self._suspected[address] >= FEWEST_CHANGED:
-                    self._told_m[address], self.due_s = self._sound_m(address), now_s
+        self.suspicions.hear(now_s, body)
+        if agreed := self._agreed(now_s):
+            self._told_m, self.due_s = self._told_m | agreed, now_s
+
+    def _agreed(self, now_s: float) -> dict[int, float]:
+        """The suspected links whose far ends suspect them too, each with its range before."""
+        return {
+            address: self._sound_m(address)
+            for address, changed in self._suspected.items()
+            if address in self._histories and self.suspicions.confirm(now_s, self._vicinity.tag, address & TAG, changed)
+        }
 
     def hear_reminders(self, now_s: float, body: bytes) -> None:
         """For a stake that may have lost its alarms with its disk."""
@@ -170,6 +177,7 @@ class CrackWatch:
             found = self._widening(offsets, least, now_s < self._warned_s) | found
             found = {each: from_m for each, from_m in found.items() if not self._has_stepped_back(each, from_m)}
             self._suspected = self._breaking(offsets, least, now_s < self._warned_s)
+            found = self._agreed(now_s) | found
             self._parted = self._wide_apart(offsets)
             self._look_s = now_s + (SOON_ROUNDS * self._model.round_s if self._has_past else LOOK_S)
         torn, moves = tears.torn(self._histories, offsets, self._neighbours, self._model, now_s)

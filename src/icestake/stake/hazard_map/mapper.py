@@ -395,7 +395,10 @@ class Mapper:
         if not had_vouched and self._vicinity.has_vouched(tag, edition) and self.lease.is_held(now_s):
             self._join_second_call(now_s)
         if len(body) > vicinity.WORD.size:
+            joined = self._cracks.suspicions.mutual(now_s)
             self._cracks.hear(now_s, body)
+            if self._cracks.suspicions.mutual(now_s) - joined:
+                self._mark_suspected_links(now_s)
             self._witness.hear(body)
             if now_s < self._new_disk_until_s:
                 self._cracks.hear_reminders(now_s, body)
@@ -458,6 +461,7 @@ class Mapper:
         around = self._vicinity.around(self._own.edition, place, own_radius, int(now_s // DAY_S))
         self._atlas.note_drawing(must_relay := drawing.must_relay(around))
         self._mark_triangles(place, sheet)
+        self._mark_suspected_links(now_s)
         if now_s < self._new_disk_until_s and not self._has_gap_closed:
             sheet.bar(tiles.NEW_DISKS, place, RANGE_CELLS, is_new=False)
         if self._inherited.stands:
@@ -472,6 +476,14 @@ class Mapper:
         """Whether the crevasse that its last disk knew of has been ranged since, and no link is open any more."""
         is_open = self._cracks.has_open_link or self._vicinity.open_links
         return (self._has_all_clear or self._cracks.has_found_closed) and not is_open
+
+    def _mark_suspected_links(self, now_s: float) -> None:
+        """Those whose ends agree, but may not hear each other."""
+        links, own = self._cracks.suspicions.mutual(now_s), self._own.whereabouts()
+        if links and own is not None and (sheet := self._atlas.sheet(self._own.edition)):
+            self._rest.stir(self._own.edition)
+            for disc in self._vicinity.discs(links, own):
+                sheet.bar(tiles.OPENING, *disc, is_new=True)
 
     def _mark_triangles(self, own: complex, sheet: Sheet) -> None:
         """A crack that enters a triangle of links leaves it too, though slip may hide that from both other sides."""

@@ -1,7 +1,7 @@
 """The stakes around one stake, by their own word or by a neighbour's, and where those that do not vouch may stand."""
 
 import struct
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 import numpy as np
@@ -213,16 +213,20 @@ class Vicinity:
 
     def open_discs(self, body: bytes, own: complex) -> list[tuple[complex, float]]:
         """Round each open link that follows a word, by the last places of its ends."""
-        ends = [
-            self.known.get(tag) for tag in (tag_in(body), *(far for far, closed in gaps_in(body).items() if closed))
-        ]
-        near, *others = (self.offset(each.place, own) if each and each.place is not None else None for each in ends)
-        return [(own + (near + far) / 2, abs(near - far) / 2) for far in others if near is not None and far is not None]
+        return self.discs(((tag_in(body), far) for far, closed in gaps_in(body).items() if closed), own)
+
+    def discs(self, links: Iterable[tuple[int, int]], own: complex) -> list[tuple[complex, float]]:
+        """Round each of those links whose ends have given places."""
+        ends = (offsets for link in links if len(offsets := self._ends(link, own)) == 2)
+        return [(own + (near + far) / 2, abs(near - far) / 2) for near, far in ends]
+
+    def _ends(self, link: tuple[int, int], own: complex) -> list[complex]:
+        places = [known.place for tag in link if (known := self.known.get(tag)) and known.place is not None]
+        return [self.offset(place, own) for place in places]
 
     def triangle(self, link: tuple[int, int], own: complex) -> tuple[complex, float] | None:
         """The middle of the triangle that this stake makes with a link, and its distance. None if it makes none."""
-        places = [known.place for tag in link if (known := self.known.get(tag)) and known.place is not None]
-        offsets = [self.offset(place, own) for place in places]
+        offsets = self._ends(link, own)
         if len(offsets) < 2 or max(map(abs, offsets)) > RANGE_CELLS:
             return None
         return own + sum(offsets) / 3, abs(sum(offsets)) / 3
