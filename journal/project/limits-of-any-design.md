@@ -16,10 +16,43 @@ Each of these had an expected failure that asked for the impossible, or no test.
 | X11 | At 70% loss a round trip works 9 times in 100, and thirty fail together 6 times in 100. More tries lower that, but no number that a budget pays for makes it zero. | `test_at_70_percent_loss_submissions...`: at most 12 of 200 are late, all are acknowledged within 150 rounds, and none is used before. |
 | X12 | Without a secret, whoever knows the settings can make a true sender's bytes. A spur's only receiver that states its mirror image says what it would if the spur lay on that side. | `test_it_takes_a_secret...`. `test_a_spurs_only_beacon_cannot_turn_the_glacier...` shows that both layouts have the same links, and that the glacier keeps its places. |
 
+## The arguments for today's list
+
+An independent reader (a model) checked the table above against the rule that a design may refuse, or close the ground. Several entries failed, and ten had no argument. These are the ones that are left.
+Each names two histories with the same inputs. Closing the ground in the harmless one would close it in ordinary use, or against the brief.
+
+| limit | the two histories |
+| --- | --- |
+| a reading and all its disks | X9 above. |
+| a key and snapshots of all hosts | The key was granted after the snapshots, or never. Every disk is the same, and refusing would refuse all keys after any restart of all. |
+| no deadline under every loss | With any loss, every frame of a finite budget may be lost. Acknowledging anyway would break `durable`. |
+| a key waits for a host | The host is dead and granted nothing, or it holds the only record of a grant. The others hear and hold the same. Which keys that covers is the design's choice (K143). |
+| every copy of a log | The damaged bytes held a reading that is nowhere else, or one that is. |
+| a gap before a range | Until then a gap changes no input. How long ground stays clear without a range is the design's choice. |
+| a dead stake | Before it is due, a living one sends nothing either. The length of a sleep is the design's choice. |
+| news to a handheld | Until a frame has crossed each hop, the handheld has the inputs of a calm survey. |
+| which stakes are outside | If the inputs showed it, the stake would move its region. |
+| a replanted group | A slab that slid moves the same stakes by the same vector. |
+| one miss in twenty | That is what the contract asks of a region. Neighbours are placed from the same fixes. |
+| an offset of all receivers | The survey lies that far off, with sound receivers. Every fix and range is the same. |
+| a stake that is carried off | X6 above. The brief has a stake in a storm widen at the speed bound. |
+| a partition without GPS | It was carried off as one, or was not. Its ranges are the same. The limit is the closure. |
+| a restart with a field log | X8 above. The limit is the closure. |
+| a falling epoch | The stake has the disk and the clock of its first boot, and must publish before it hears anyone. |
+
 ## Not limits of every design
 
-These keep their expected failures.
+These went back to the README's known issues.
 
-- **The head start of the budget** is taken twice if disk and clock are both lost. [Only dropping it would mend that](../clocks/lost-disk-and-wrong-clock.md), at 0.06 of a short run's open share.
-- **A step back just over the downtime.** A stake that writes its time every L rounds has the same disk wherever in those L it crashed. Every write to its disk is synced, so L = 1 triples the syncs. It would only move the edge of X10 by 20 rounds.
-- **Regions that tighten in a partition with rounds of 5 s** do so on 7 of 12 seeds. A frame with a beacon costs about four such rounds' bytes, so some seven hops in, no design has word of the cut by round 30. A design could refuse such rounds, though they map well.
+| row | why |
+| --- | --- |
+| X2 | Some misses are unavoidable for an estimator that follows its evidence, but the rate of 1 in 50 is this one's. |
+| X3 | A design could refuse such rare fixes, or keep the widest region throughout. |
+| X7 | Ground on so few links could close. |
+| X10's downtime | An age can err on the old side, as it now does. |
+| X11's rate | One late submission in 30 to 60, at 70% loss, is this design's figure. |
+| X12 | Real stakes can require a secret. |
+| ice that sinks | A design could require live altimeters. |
+| a field log's gaps | Ground could close between rows that are far apart. |
+| the budget's head start | [Dropping it would mend that](../clocks/lost-disk-and-wrong-clock.md), at 0.06 of a short run's open share. |
+| regions that tighten with rounds of 5 s | It happened on 7 of 12 seeds. A frame with a beacon costs about four such rounds' bytes, so some seven hops in, no design has word of the cut by round 30. But a design could refuse such rounds. |
