@@ -19,6 +19,8 @@ settings.register_profile("steady", derandomize=True, deadline=None, suppress_he
 settings.register_profile("explore", settings.get_profile("steady"), derandomize=False, max_examples=3000)
 settings.load_profile("steady")
 
+LONGEST = "test_defences.py", "test_unseen_motion.py"
+
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_sessionstart(session):
@@ -35,7 +37,7 @@ def pytest_sessionstart(session):
 def pytest_collection_modifyitems(config, items):
     """Each worker gets an equal slice. The tests of minutes go near the slices' starts, or the run ends on one core."""
     workers = getattr(config, "workerinput", {}).get("workercount", 1)
-    longest, size = [item for item in items if item.path.name == "test_defences.py"], len(items)
+    longest, size = [item for item in items if item.path.name in LONGEST], len(items)
     items[:] = [item for item in items if item not in longest]
     for number, item in enumerate(longest):
         items.insert(number * workers // len(longest) * size // workers, item)

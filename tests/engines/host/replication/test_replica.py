@@ -129,6 +129,19 @@ def test_nothing_is_released_by_a_host_that_is_not_yet_known_or_on_its_word(worl
     assert world.machines[2].released == acks
 
 
+@pytest.mark.parametrize("unknown", [buddies(2)[:1], buddies(2), [0, 1, 3, 4, 5]], ids=["one", "both", "all"])
+def test_what_is_released_beside_unknown_keepers_is_on_a_known_machine(world, unknown):
+    for index in unknown:
+        world.machines[index].mirror.is_known = False
+    owner, known = world.machines[2], [world.machines[index] for index in set(world.machines) - {2, *unknown}]
+    for ack in (acks := some_acks(2, 0, 30)):
+        owner.mirror.add([ack])
+        world.run(1)
+        assert set(owner.released) <= {entry for each in known for entry in each.mirror.logged()}
+    world.run(20)
+    assert owner.released == (acks if known else [])
+
+
 def test_a_keeper_that_stays_unknown_has_a_stand_in_until_it_is_known(world):
     owner, keeper = world.machines[2], world.machines[buddies(2)[0]]
     keeper.mirror.is_known, acks = False, some_acks(2, 0, 30)
