@@ -36,6 +36,6 @@ With shards, the five breaches of a clause that are named may be another five.
 
 A worker takes 1.1 GiB, nearly twice my guess, so there are ten at most. **Projected** for 172,800 rounds: 12 GiB, and 1.3 core-hours. No record of that length has been checked.
 
-**Still grows:** the figures of each round, the list of row groups, the alarms, and the disks of real hosts, which are united whole. A sim's dumps are streamed.
+**Still grows:** the figures of each round, the list of row groups, the alarms, and the disks of real hosts, which are united whole. A sim's dumps are streamed. [So are hosts' disks now](check-held-all-hosts-disks.md).
 
 **Parts.** A sim wrote a part for every 20,000 stake-rounds. Each now holds a tenth of the run so far, up to 600,000 rows. That projects to some 40,000 files for a season, from 600,000.

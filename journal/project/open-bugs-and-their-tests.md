@@ -55,7 +55,6 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K29 | a season's storm | none | |
 | K129's rest | a log's three copies only grow | none | |
 | K130's rest | `run` on a full disk | none | |
-| K131 | `check`'s memory | none | |
 | K43, K137 | a second head start, in a run | `budget_outlasts_the_loss_of_both` | |
 | ice-8 | both copies of a notice are lost | `loses_every_copy_of_its_notice` | |
 | K44, K138 | a radio without `ANSWERED`, with a hand-written or older file | none | |

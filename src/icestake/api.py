@@ -41,6 +41,7 @@ __all__ = ["NoRouteError", "Run", "Snapshot", "UserError", "check", "load_scenar
 Location = str | PathLike[str]
 Point: TypeAlias = tuple[float, float] | shapely.Point | str  # text is a stake's id
 _CHECKER_BYTES = 1.4e9  # of memory, for each process that reads a long record
+_MAPPED_READING_BYTES = 100
 _VELOCITY_DAYS = {"m/yr": 365.25, "m/day": 1.0, None: None}
 
 
@@ -133,6 +134,8 @@ def _with_field_measures(report: Report, runs: list[Path]) -> Report:
             yield moment.ground().clear
 
     try:
+        if (needed := run.record.count("acks") * _MAPPED_READING_BYTES) > free_memory_bytes():
+            raise UserError(f"a map of so many readings takes {needed / 2**30:.1f} GiB, which is more than is free")
         survey = Survey(runs)
         report = replace(report, clear_share=clear_shares(run, clear))
         if not run.scenario.crevasses:

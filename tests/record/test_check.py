@@ -28,6 +28,13 @@ def test_a_clean_run_exits_0_with_its_measures(tmp_path):
     assert "All five promises hold." in run_check(*runs).output
 
 
+def test_the_promises_are_judged_though_a_map_of_the_readings_would_not_fit_in_memory(tmp_path, monkeypatch):
+    runs = Planted(tmp_path).reading(0, 1, 90, [0, 1]).write()
+    monkeypatch.setattr("icestake.api.free_memory_bytes", lambda: 50)
+    result = run_check(*runs)
+    assert result.exit_code == 0 and "All five promises hold." in result.output and "more than is free" in result.output
+
+
 def test_a_breach_exits_1_and_names_stake_and_round(tmp_path):
     result = run_check(*Planted(tmp_path, traffic=[(70, 3, 9001)]).write())
     assert result.exit_code == 1

@@ -7,8 +7,10 @@ in for a disk only as far as that disk's own machine lacks the log, so it cannot
 import itertools
 import multiprocessing
 import os
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple, Protocol
 
@@ -49,6 +51,9 @@ _SAME = ["reading", "low", "high", "range_m"]
 _DISKS_PER_BATCH, _ROWS_PER_BATCH = 500, 10_000
 _GROUP_READINGS = 200_000  # in one row group of a dump, which is written and read whole
 _MAX_READERS = 8
+_PART_BYTES = 16 << 20  # of all the copies of the disks that are united at a time
+
+Owner = int | None  # a stake's address, unless its file's name does not give it
 
 
 # A row for each reading that a stake holds. The times are by a's clock.
@@ -115,8 +120,33 @@ def read_holdings(
     names, problems = {address(stake_id): stake_id for stake_id in ids}, list[str]()
     found = [find_copies(run, damage) for run in dict.fromkeys(runs)]
     backups, logged, lives = _from_logs(found, names, problems, acks, spans)  # first: live disks must be newer
-    own = _own_disks(found, problems, damage)
+    own = [_own_disks(each, _read_dumps(each.dumps, damage), each.files, each.set_aside, problems) for each in found]
     backups = pa.concat_tables([_read_dumps([path for each in found for path in each.backups], damage), backups])
+    holdings = _holdings(own, backups, names, problems, found)
+    return holdings._replace(only_logged=not_in(_united(logged, names)[0], holdings.table), lives=lives)
+
+
+def holdings_in_parts(runs: Sequence[Path], ids: Sequence[str]) -> Iterator[Holdings]:
+    """What `read_holdings` gives, but for `only_logged` and `lives`, of a few stakes at a time.
+
+    Each part has all the problems so far.
+    """
+    names, problems = {address(stake_id): stake_id for stake_id in ids}, list[str]()
+    found = [find_copies(run, None) for run in dict.fromkeys(runs)]
+    backups = _from_logs(found, {}, problems, None, dict)[0]
+    backups = pa.concat_tables([_read_dumps([path for each in found for path in each.backups], None), backups])
+    folders, sizes = [_Folder(each) for each in found], Counter[Owner]()
+    for its_sizes in (*(folder.sizes for folder in folders), _sizes(backups)):
+        sizes.update(its_sizes)
+    for owners in _lots(sizes):
+        own = [folder.disks_of(owners, problems) for folder in folders]
+        yield _holdings(own, _owned(backups, owners), names, problems, found)
+
+
+def _holdings(
+    of_folders: list[pa.Table], backups: pa.Table, names: dict[int, str], problems: list[str], found: list[Copies]
+) -> Holdings:
+    own = pa.concat_tables([_DUMP.empty_table(), *of_folders])
     is_whole = set(own.filter(own["problem"].is_null())["owner"].to_pylist())
     known = pa.array(names, pa.int64())
     disks = pa.concat_tables([own, backups])
@@ -130,31 +160,61 @@ def read_holdings(
         [name for owner, name in names.items() if owner in is_whole or name in added],
         list(dict.fromkeys(problems)),
         [path for each in found for path in each.set_aside],
-        [name for name in ids if name in added],
-        not_in(_united(logged, names)[0], table),
+        [name for name in names.values() if name in added],
+        HELD.empty_table(),
         _united(others, names | {owner: f"{owner:012x}" for owner in others["owner"].to_pylist()})[0],
         found,
-        lives,
+        {},
     )
 
 
-def holdings_in_parts(runs: Sequence[Path], ids: Sequence[str]) -> Iterator[Holdings]:
-    """What `read_holdings` gives of these stakes. If each disk is in one dump alone, as a sim's is, a few at a time."""
-    found = [find_copies(run, None) for run in dict.fromkeys(runs)]
-    dumps = [path for each in found for path in each.dumps]
-    if any(each.files or each.set_aside or each.logs or each.backups or each.missing or each.hosts for each in found):
-        dumps = []
-    heads = [_DUMP.empty_table().select(["owner", "problem"])]
-    heads += [disks.select(["owner", "problem"]) for path in dumps for disks in _dump_groups(path)]
-    head = pa.concat_tables(heads)
-    if not 0 < len(head) == pc.count_distinct(head["owner"]).as_py() == head["problem"].null_count:
-        yield read_holdings(runs, ids)
-        return
-    names, empty = {address(stake_id): stake_id for stake_id in ids}, HELD.empty_table()
-    for disks in (disks for path in dumps for disks in _dump_groups(path)):
-        disks = disks.filter(pc.is_in(disks["owner"], pa.array(names, pa.int64())))
-        stakes = [names[owner] for owner in disks["owner"].to_pylist()]
-        yield Holdings(_united(disks, names)[0], stakes, [], [], [], empty, empty, found, {})
+class _Folder:
+    """Where a folder has each stake's disk, and about how many bytes those copies take."""
+
+    def __init__(self, found: Copies) -> None:
+        self.sizes, self._found = Counter[Owner](), found
+        self._owners = {path: named_owner(path) for path in (*found.files, *found.set_aside)}
+        self._groups: list[tuple[Path, int, set[Owner]]] = []
+        for path in found.dumps:
+            for group, sizes in enumerate(map(_sizes, _dump_groups(path))):
+                self._groups.append((path, group, set(sizes)))
+                self.sizes.update(sizes)
+        for path, owner in self._owners.items():
+            self.sizes[owner] += _size(path)
+
+    def disks_of(self, owners: set[Owner], problems: list[str]) -> pa.Table:
+        def owned(paths: list[Path]) -> list[Path]:
+            return [path for path in paths if self._owners[path] in owners]
+
+        groups = (_dump_groups(path, [group]) for path, group, held in self._groups if held & owners)
+        dumps = pa.concat_tables([_DUMP.empty_table(), *(_owned(disks, owners) for each in groups for disks in each)])
+        return _own_disks(self._found, dumps, owned(self._found.files), owned(self._found.set_aside), problems)
+
+
+def _sizes(disks: pa.Table) -> dict[Owner, int]:
+    return dict.fromkeys(disks["owner"].to_pylist(), disks.nbytes // max(len(disks), 1))
+
+
+def _owned(disks: pa.Table, owners: set[Owner]) -> pa.Table:
+    return disks.filter(pc.is_in(disks["owner"], pa.array(list(owners), pa.int64())))
+
+
+def _lots(sizes: Mapping[Owner, int]) -> Iterator[set[Owner]]:
+    """At least one."""
+    lot, total = set[Owner](), 0
+    for owner, size in sizes.items():
+        if total >= _PART_BYTES:
+            yield lot
+            lot, total = set(), 0
+        lot.add(owner)
+        total += size
+    yield lot
+
+
+def _size(path: Path) -> int:
+    with suppress(OSError):  # reading it will say why
+        return path.stat().st_size
+    return 0
 
 
 def not_in(rows: pa.Table, others: pa.Table) -> pa.Table:
@@ -175,20 +235,14 @@ def _batches(disks: Sequence[Contents | Path]) -> list[Sequence[Contents | Path]
     return [disks[start : start + _DISKS_PER_BATCH] for start in range(0, len(disks), _DISKS_PER_BATCH)]
 
 
-def _own_disks(found: Sequence[Copies], problems: list[str], damage: list[str] | None) -> pa.Table:
+def _own_disks(found: Copies, dumps: pa.Table, files: list[Path], aside: list[Path], problems: list[str]) -> pa.Table:
     """What is wrong with a file, or with its dump, is no problem if the other of the two is whole."""
-    parts = [_DUMP.empty_table()]
-    for each in found:
-        dumps = _read_dumps(each.dumps, damage)
-        disks = pa.concat_tables([dumps, *_read_files(each.files)])
-        is_whole = disks["problem"].is_null()
-        owners = disks["owner"].filter(is_whole).combine_chunks()
-        problems += disks["problem"].filter(pc.invert(pc.is_in(disks["owner"], owners))).to_pylist()
-        aside = pa.concat_tables([_DUMP.empty_table(), *_read_files(each.set_aside)])
-        if not (each.is_finished or (each.is_saved and each.files)):
-            problems += [f"{folder}, which holds the disks of {each.run}, is not there" for folder in each.missing]
-        parts += [disks, aside]
-    return pa.concat_tables(parts)
+    disks = pa.concat_tables([dumps, *_read_files(files)])
+    owners = disks["owner"].filter(disks["problem"].is_null()).combine_chunks()
+    problems += disks["problem"].filter(pc.invert(pc.is_in(disks["owner"], owners))).to_pylist()
+    if not (found.is_finished or (found.is_saved and found.files)):
+        problems += [f"{folder}, which holds the disks of {found.run}, is not there" for folder in found.missing]
+    return pa.concat_tables([disks, *_read_files(aside)])
 
 
 def _from_logs(
@@ -280,12 +334,12 @@ def _read_dumps(paths: Sequence[Path], damage: list[str] | None) -> pa.Table:
     return pa.concat_tables(dumps)
 
 
-def _dump_groups(path: Path) -> Iterator[pa.Table]:
+def _dump_groups(path: Path, only: Sequence[int] = ()) -> Iterator[pa.Table]:
     with parquet.reading(path) as file:
         version = int((file.schema_arrow.metadata or {}).get(b"icestake_disks", 0))
         if version != DUMP_VERSION:
             raise UserError(f"{path} has disk dump format {version}, but this icestake reads {DUMP_VERSION}")
-        for group in range(file.num_row_groups):
+        for group in only or range(file.num_row_groups):
             yield parquet.read_group(file, group, _DUMP, _SINGLE)
 
 

@@ -110,7 +110,7 @@ def _gather(run: Run, shards: int, scratch: Path) -> tuple[_Evidence, list[str]]
     collected = Shards(collected_parts(record.runs if is_written else []), HELD, "reading", shards, scratch / "crews")
     unseen = _unseen(run, found) if is_written else None
     evidence = _Evidence(acks, dealt("acks", "a") if shards > 1 else acks, used, disks, collected, unseen)
-    return evidence, [problem for part in found for problem in part.problems]
+    return evidence, found[-1].problems
 
 
 def _check_shard(run: Run, attendance: Attendance, evidence: _Evidence, shard: int) -> tuple[Verdict, np.ndarray]:
