@@ -10,6 +10,7 @@ from itertools import accumulate, pairwise
 
 from icestake.field.kept import NOTHING_KEPT, Kept
 from icestake.record.estimates import Estimates
+from icestake.record.pulse import Pulse
 from icestake.record.reader import Record
 from icestake.stake.ports import DAY_S
 
@@ -19,8 +20,8 @@ _MOST_RECENT = 16
 class Past:
     """Each stake's newest row at the start of each day is kept, and a snapshot reads on from there."""
 
-    def __init__(self, record: Record, kept: Kept = NOTHING_KEPT) -> None:
-        self.record, self.kept = record, kept
+    def __init__(self, record: Record, pulse: Pulse, kept: Kept = NOTHING_KEPT) -> None:
+        self.record, self._pulse, self.kept = record, pulse, kept
         marks = record.marks("estimates")
         self._firsts_s = [first_s for first_s, _ in marks]
         self._marks = list(accumulate((mark for _, mark in marks), lambda a, b: sha256(a + b).digest(), initial=b""))
@@ -48,10 +49,9 @@ class Past:
     @cached_property
     def longest_sleep_s(self) -> float:
         """From any row to its `next_s`."""
+        longest_s = partial(self.record.longest_sleep_s, pulse=self._pulse)
         return max(
-            self.kept.value(
-                "sleeps", from_s, (from_s, self.mark(to_s)), partial(self.record.longest_sleep_s, from_s, to_s)
-            )
+            self.kept.value("sleeps", from_s, (from_s, self.mark(to_s)), partial(longest_s, from_s, to_s))
             for from_s, to_s in pairwise([*self._days_s, math.inf])
         )
 

@@ -60,6 +60,7 @@ from icestake.office.news import News
 from icestake.record.alarms import Standing, standing_alarms
 from icestake.record.estimates import Estimates
 from icestake.record.office_parts import is_office
+from icestake.record.pulse import Pulse
 from icestake.record.run import open_run
 from icestake.record.uncollected import LogFills
 from icestake.stake.ledger.records import FIRST_NOTICED
@@ -109,7 +110,7 @@ class Survey:
         is_large, names = self.record.count("acks") >= _FEWEST_KEPT, self.record.names
         # Stakes that the scenario does not name are numbered as they are met, so no number of theirs can be kept.
         self.kept = Kept(runs[0] / KEPT_FOLDER, setting, lambda: is_large and len(names) == len(run.ids))
-        self.past = Past(self.record, self.kept)
+        self.past = Past(self.record, Pulse(self.round_s, scenario.rounds * self.round_s), self.kept)
         if self.record.last_t_s is None:
             raise UserError(f"{runs[0]} holds no estimates yet; try again after its first round")
         # A sim's workers write at different times. One that stopped before it wrote has no stakes that could vanish.

@@ -17,6 +17,7 @@ import pyarrow.compute as pc
 from icestake.errors import UserError
 from icestake.record.estimates import Estimates
 from icestake.record.journal import journals, replay
+from icestake.record.pulse import Pulse
 from icestake.record.tables import DEFAULTS, ELLIPSE, SCHEMAS
 from icestake.record.writer import PART_NAME
 from icestake.stake.ports import DAY_S, DataSheet
@@ -83,12 +84,13 @@ class Record:
         """When the newest estimate was published."""
         return self.newest_s("estimates")
 
-    def longest_sleep_s(self, since_s: float, until_s: float) -> float:
-        """From any row to its `next_s`. Rows outside those times may be left out."""
+    def longest_sleep_s(self, since_s: float, until_s: float, pulse: Pulse) -> float:
+        """From any row to its `next_s`, unless a sim put that off. Rows outside those times may be left out."""
 
         def longest_s(chunk: _Chunk) -> float:
-            times = _load("estimates", chunk, ["t_s", "next_s"])
-            return pc.max(pc.subtract(times["next_s"], times["t_s"])).as_py() or 0.0
+            times = _load("estimates", chunk, names := ["t_s", "age_s", "next_s"])
+            t_s, age_s, next_s = (times[name].to_numpy() for name in names)
+            return np.fmax.reduce((next_s - t_s)[~pulse.are_put_off(t_s, age_s, next_s)], initial=0.0)
 
         chunks = self._chunks_in("estimates", since_s, until_s)
         with ThreadPoolExecutor(THREADS) as pool:

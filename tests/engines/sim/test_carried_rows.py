@@ -14,7 +14,6 @@ from icestake.world.builtin.layout import Layout
 from icestake.world.builtin.scenarios import survey
 from icestake.world.scenario import load_scenario
 from tests.engines.sim.test_run import table
-from tests.open_bugs.marks import expect_failure
 from tests.world.support import fault, make, pairs
 
 
@@ -56,7 +55,6 @@ def test_a_survey_is_judged_alike_from_under_half_of_its_rows(tmp_path, monkeypa
     whole, thin = (np.array([each.vanished for each in Survey([run]).moments(times_s)]) for run in runs)
     assert whole[-1].any()
     assert (thin <= whole).all()
-    expect_failure(request, "the field tools take a row that was put off for a sleep, and allow for it")
     assert whole.sum() - thin.sum() <= whole.any(axis=0).sum(), "stakes vanish over a round later, on average"
 
 

@@ -7,11 +7,11 @@ evidence is a pulse old, and until then only an estimate that differs gets a row
 import math
 from typing import NamedTuple
 
+from icestake.record.pulse import PULSE_ROUNDS, Pulse
 from icestake.stake.ports import DAY_S, LEAST_GROWTH, LONGEST_SLEEP_S, Estimate
 from icestake.world.scenario import Scenario
 
 WHOLE_ROUNDS = 1440  # in which every wake has its row
-PULSE_ROUNDS = 10  # a settled stake's. With older evidence it counts as silent, which its rows must show
 _NOISE = 1e-6  # in metres or seconds: of the arithmetic
 _MARGIN_M = 1e-3  # that a stake may add to a carried region, against rounding and a slow timer
 _MARGIN_S = 1.0  # and to its age
@@ -25,33 +25,39 @@ class Row(NamedTuple):
 
 class CarriedRows:
     def __init__(self, scenario: Scenario) -> None:
-        self._round_s, self._end_s = scenario.round_s, scenario.rounds * scenario.round_s
+        self._round_s, self._pulse = scenario.round_s, Pulse(scenario.round_s, scenario.rounds * scenario.round_s)
         self._bound_m_per_s = scenario.sheet.terrain.max_speed_m_per_day / DAY_S
         has_room = (PULSE_ROUNDS + 1) * self._round_s <= LONGEST_SLEEP_S
-        self.from_s = WHOLE_ROUNDS * self._round_s if has_room else math.inf
+        self._from_s = WHOLE_ROUNDS * self._round_s if has_room else math.inf
         self._last: dict[int, tuple[Row, bool, float]] = {}  # by stake: its newest, if it was left out, and next_s
+        self._longest_s: dict[int, float] = {}  # by stake: of its real sleeps
 
     def rows(self, stake: int, new: Row, stop_s: float, is_needed: bool) -> list[Row]:
         """To write for a wake. An estimate that departs from the last with no new evidence is shown beside it.
 
         No row is put off beyond `stop_s`, a crash or a pause, since the rows on each side of that show when it was.
+        Readers allow for a record's longest sleep. So a stake's longest is written as it is, and a row that is not put
+        off for a whole pulse, which they can tell, is put off for no longer than that.
         """
         t_s, estimate, wake_s = new
-        woken_s = self._end_of_round_s(t_s, 1) if math.isnan(wake_s) else wake_s
+        if is_longest := wake_s - t_s > self._longest_s.setdefault(stake, 0.0):
+            self._longest_s[stake] = wake_s - t_s
+        if t_s < self._from_s:
+            return [new]
+        woken_s = (t_s // self._round_s + 2) * self._round_s if math.isnan(wake_s) else wake_s
         last, was_left_out, due_s = self._last.get(stake, (new, False, -math.inf))
         is_fresh = estimate.age_s == 0 and estimate.epoch >= last.estimate.epoch
         is_carried = t_s <= due_s and not is_fresh and self._is_carried(last.estimate, t_s - last.t_s, estimate)
-        if is_carried and woken_s <= due_s and not is_needed:
+        if is_carried and woken_s <= due_s and not (is_needed or is_longest):
             self._last[stake] = new, True, due_s
             return []
-        due_s = min(self._end_of_round_s(t_s - max(estimate.age_s, 0.0), PULSE_ROUNDS), stop_s, self._end_s)
-        is_put_off = due_s > woken_s and estimate.growth_m_per_s >= LEAST_GROWTH * self._bound_m_per_s
+        if (due_s := self._pulse.due_s(t_s, estimate.age_s)) > stop_s:
+            due_s = min(stop_s, t_s + self._longest_s[stake])
+        may_wait = estimate.growth_m_per_s >= LEAST_GROWTH * self._bound_m_per_s and not is_longest
+        is_put_off = may_wait and due_s > woken_s
         self._last[stake] = new, False, due_s if is_put_off else -math.inf
         earlier = [last] if was_left_out and not (is_fresh or is_carried) else []
         return [*earlier, Row(t_s, estimate, due_s) if is_put_off else new]
-
-    def _end_of_round_s(self, t_s: float, rounds_on: int) -> float:
-        return (t_s // self._round_s + rounds_on + 1) * self._round_s
 
     def _is_carried(self, last: Estimate, dt_s: float, new: Estimate) -> bool:
         """Whatever `check` could object to is not."""

@@ -318,9 +318,6 @@ class Share:
     def _publish(self, row: int, t_s: float, estimate: Estimate, wake_s: float, has_ranged: bool) -> None:
         """`check` tells a question from an answer by the row that bears its time."""
         device = self._devices[row]
-        if t_s < self._carried_rows.from_s:
-            self._record.estimate(t_s, device.config.id, estimate, wake_s)
-            return
         stop_s = device.events[-1].t_s if device.events else math.inf
         is_needed = has_ranged and self._job.scenario.hardware.ranging.answer_bytes > 0
         for each in self._carried_rows.rows(row, Row(t_s, estimate, wake_s), stop_s, is_needed):
