@@ -14,7 +14,7 @@ from icestake.stake.uplink.account import Account
 from icestake.stake.uplink.parcels import Report, needs_receipt
 from icestake.world.scenario import load_scenario
 from tests.office.desk import ESTIMATE, A, B
-from tests.office.surveys import gap, grid, losing, route, rows_of
+from tests.office.surveys import X, Y, gap, grid, losing, route, rows_of
 
 HOUR_S = 3600
 LEASE_H = 2.5
@@ -64,3 +64,18 @@ def test_ground_is_closed_from_a_word_that_names_missing_news_until_that_comes(d
     renewal = renewals.pack(first._replace(t_s=1200.0, serial=account.serial), first)
     later = renewal if word == "renewal" else account.with_alarms(desk.report(1200.0))
     assert [is_closed(each) for each in (desk.report(600.0), later, news)] == [False, True, False]
+
+
+def test_the_office_bars_a_gap_within_the_hour_though_its_news_is_held_up(tmp_path):
+    run = gapped(tmp_path, 4.1, losing(lambda t_s, parcel: t_s > 3 * HOUR_S and needs_receipt(parcel)))
+    assert (route(run, 1, 6.5), route(run / "office", 1, 2)) == (1, 0)
+    assert route(run / "office", 1, 6.5) == 1
+
+
+def test_the_office_has_the_readings_that_would_show_a_steady_crevasse_within_three_hours(tmp_path):
+    crevasse = {"line": [[X + 66, Y - 300], [X + 66, Y + 400]], "growth": [{"at_s": 9 * HOUR_S, "opening_m": 0.03}]}
+    path = grid(tmp_path, 4, 3, (0, 3, 5, 8, 11), [4], duration_s=9 * HOUR_S, crevasse=[crevasse])
+    run_sim(load_scenario(path), run := tmp_path / "run", 1)
+    due = {row["reading"] for row in rows_of(run, "acks") if row["t_s"] < 6 * HOUR_S}
+    assert due and rows_of(run / "office", "estimates")
+    assert due <= {row["reading"] for row in rows_of(run / "office", "acks")}

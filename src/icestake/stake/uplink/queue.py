@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from itertools import accumulate
 
 from icestake.stake.uplink.frames import RANKS, URGENT
-from icestake.stake.uplink.parcels import is_grave
+from icestake.stake.uplink.parcels import RENEWALS, is_grave
 from icestake.stake.uplink.renewals import weight
 
 MOST_BYTES = 4096  # beyond this the least urgent are dropped, and their origins send them again
@@ -22,6 +22,13 @@ def fullness(load: int, rank: int) -> float:
     """From 1 up, a stake with this load wants no more parcels of this rank."""
     size_bytes = (load >> _LOAD_BITS * rank & _MOST_UNITS) * _LOAD_UNIT_BYTES
     return size_bytes / (URGENT_FULL_BYTES if rank == URGENT else FULL_BYTES)
+
+
+def order_of(rank: int, parcel: bytes) -> int:
+    """Its place in a queue. Below 0, it is passed even to a full one. An urgent renewal closes ground in six bytes."""
+    if rank != URGENT:
+        return rank
+    return -2 if parcel[0] == RENEWALS else -is_grave(parcel)
 
 
 @dataclass(slots=True)
@@ -59,7 +66,7 @@ class Queue:
 
     def add(self, parcel: bytes, rank: int) -> None:
         if parcel not in self._held:
-            self._held[parcel] = _Held(rank, -1 if rank == URGENT and is_grave(parcel) else rank)
+            self._held[parcel] = _Held(rank, order_of(rank, parcel))
             self._bytes[rank] += weight(parcel)
         while sum(self._bytes) > MOST_BYTES:
             self.remove(max(self._held, key=lambda each: self._held[each].rank))
@@ -76,6 +83,11 @@ class Queue:
     def next_urgent(self) -> float:
         """The first round in which an urgent parcel may go."""
         return min((held.due for held in self._held.values() if held.rank == URGENT), default=math.inf)
+
+    def hasten(self) -> None:
+        """Ends every wait for an answer."""
+        for held in self._held.values():
+            held.due = 0
 
     def note_passed(self, taker: bytes, parcel: bytes) -> None:
         self.remove(parcel)

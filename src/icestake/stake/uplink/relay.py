@@ -10,8 +10,8 @@ from icestake.stake.radio.wire import SECTION_BYTES
 from icestake.stake.uplink import frames, renewals
 from icestake.stake.uplink.frames import ACKS, BULK, HURRY, PROMPT, RANKS, RECEIPTS, RELEASE, URGENT, Header
 from icestake.stake.uplink.gradient import PATIENCE, Gradient
-from icestake.stake.uplink.parcels import CODE_BYTES, code_of, is_grave, needs_receipt
-from icestake.stake.uplink.queue import Queue, fullness
+from icestake.stake.uplink.parcels import CODE_BYTES, code_of, needs_receipt
+from icestake.stake.uplink.queue import Queue, fullness, order_of
 from icestake.stake.uplink.rounds import Rounds
 from icestake.stake.uplink.trail import Trail
 
@@ -90,7 +90,7 @@ class Relay:
             for parcel in self.queue:
                 if renewals.is_stale(parcel, now_s, self._round_s):
                     self.queue.remove(parcel)
-        receipts, released = [], []
+        receipts, released, height = [], [], self.gradient.height
         for frame in heard:
             if not (opened := frames.unseal(frame, self._seed)):
                 continue
@@ -119,6 +119,9 @@ class Relay:
                         receipts.append(code)
                 elif kind == RELEASE:
                     released.append(body)
+        if self.gradient.height and not (height and height[0] <= self.gradient.height[0] + 1):  # a lost route is back
+            self._paused = 0
+            self.queue.hasten()
         return receipts, released
 
     def _take(self, parcel: bytes, rank: int, sender: bytes) -> None:
@@ -208,10 +211,10 @@ class Relay:
             bulk: Sections = []
             _fill(bulk, due[len(others) :], left if left > 0 and not self.gradient.is_congested() else 0)
             due = others + bulk
-        to = self.gradient.next_hop(due[0][0], self._load, is_grave(due[0][1])) if due else None
-        due = [each for each in due if to and (self.gradient.has_room(to, each[0]) or is_grave(each[1]))]
+        to = self.gradient.next_hop(due[0][0], self._load, order_of(*due[0]) < 0) if due else None
+        due = [each for each in due if to and (self.gradient.has_room(to, each[0]) or order_of(*each) < 0)]
         urgent, full_bytes = self._ahead(due), self.parcel_bytes + SECTION_BYTES
-        if urgent and (urgent_room >= min(_size(urgent), full_bytes) or is_grave(urgent[0][1])):
+        if urgent and (urgent_room >= min(_size(urgent), full_bytes) or order_of(*urgent[0]) < 0):
             _fill(sections, urgent, urgent_room)
 
         receipts = self.trail.due(self._round)[: (self.parcel_bytes // 2) // CODE_BYTES]
@@ -277,18 +280,19 @@ def _size(offered: Sections) -> int:
 def _fill(sections: Sections, offered: Sections, room: int) -> int:
     """Adds from the front, up to the first that does not fit. Small parcels thus never starve a large one.
 
-    Renewals of one time share a section. Returns the room that is left.
+    Renewals of one time and rank share a section. Returns the room that is left.
     """
     room -= sum(SECTION_BYTES + len(body) for _, body in sections)
-    places: dict[bytes, int] = {}  # of the sections of renewals, by their heads
+    places: dict[bytes, int] = {}  # of the sections of renewals, by their ranks and heads
     for kind, body in offered:
-        head = body[: renewals.HEAD_BYTES] if kind in RANKS and body[0] in renewals.ENTRY_BYTES else b""
+        is_shared = kind in RANKS and body[0] in renewals.ENTRY_BYTES
+        head = bytes((kind,)) + body[: renewals.HEAD_BYTES] if is_shared else b""
         size = renewals.weight(body) if head in places else SECTION_BYTES + len(body)
         if size > room:
             break
         room -= size
         if head in places:
-            sections[places[head]] = kind, sections[places[head]][1] + body[len(head) :]
+            sections[places[head]] = kind, sections[places[head]][1] + body[renewals.HEAD_BYTES :]
         else:
             places |= {head: len(sections)} if head else {}
             sections.append((kind, body))

@@ -31,7 +31,8 @@ from icestake.stake.uplink.reports import NEWS_ROUNDS, Reports
 from icestake.stake.uplink.rounds import Rounds
 
 # journal/office/gateways.md has the arithmetic behind these.
-SHIP_S = DAY_S / 2  # between shipments of readings
+SHIP_S = 7200.0  # between shipments of readings
+RESHIP_S = 0.75 * DAY_S  # the wait for a shipment's receipt
 OTHERS_S = 3 * DAY_S  # a reading that its taker has not got collected by then is sent by whoever holds it
 RESEND_ROUNDS = 150  # the wait for a receipt. It doubles up to a day, but for news that could bar ground
 FIRST_SHIP_ROUNDS = 30  # after a boot: most links have a reading by then
@@ -70,6 +71,7 @@ class Reporter:
         self._audits = Audits(self._own, disk, self._relay.parcel_bytes)
         self._wave = math.inf  # of its route, as news was last sent
         self._owed: set[bytes] = set()  # the codes of the news that its lease depends on
+        self._fresh: dict[bytes, float] = {}  # of those, the urgent ones of the last period, and when that ends
         self._departures = Departures(self._own, model)
         self._departed: dict[Reading, bool] = {}  # that have yet to be hurried
         self._rounds, self._marked, self._probed, self._receipted = Rounds(model.round_s), 0, 0, 0
@@ -81,7 +83,8 @@ class Reporter:
         """When it next needs a wake, or infinity. The rest can wait for the stake's next heartbeat."""
         if not self._relay.gradient.height:
             return math.inf
-        return min(self._relay.due_s, self._rounds.time_s(min(self._gap_rounds, default=math.inf)))
+        gap_s = self._rounds.time_s(min(self._gap_rounds, default=math.inf))
+        return min(self._relay.due_s, self._reports.warning_s, gap_s)
 
     @property
     def wake_on(self) -> tuple[Pattern, ...]:
@@ -143,6 +146,8 @@ class Reporter:
         self._account.save(self._disk)
         if relay.gradient.height:
             self._send_news(-relay.gradient.height[0])
+            self._fresh = {code: end_s for code, end_s in self._fresh.items() if code in self._owed and now_s < end_s}
+            self._reports.warn(self._state(output), bool(self._fresh))
             self._reports.send(self._state(output), self._budget.is_busy, self._rounds.number)
             self._send_readings(ledger)
             self._probe_uplink(output)
@@ -181,6 +186,8 @@ class Reporter:
         if may_bar:
             self._owed.add(code_of(parcel))
         rank = URGENT if may_bar and is_urgent else ROUTINE
+        if rank == URGENT and self._is_on:
+            self._fresh[code_of(parcel)] = self._now_s + renewals.period_s(self._model.round_s)
         _keep(self._news, _Awaited(parcel, rank, RESEND_ROUNDS * self._model.round_s), self._owed)
 
     def _restate(self) -> None:
@@ -258,7 +265,7 @@ class Reporter:
             held = []
         due = [each for each in held if is_gap or each.a == self._own or abs(now_s - each.last_s) > OTHERS_S]
         self._ship_s, size = (now_s // SHIP_S + 1) * SHIP_S, 0
-        wait_s = max(DAY_S - SHIP_S / 2, RESEND_ROUNDS * self._model.round_s)
+        wait_s = max(RESHIP_S, RESEND_ROUNDS * self._model.round_s)
         for parcel in parcels.pack_readings(due, relay.parcel_bytes):
             if size >= FULL_BYTES:  # the rest follows as the queue empties
                 self._ship_s = now_s + RESEND_ROUNDS * self._model.round_s

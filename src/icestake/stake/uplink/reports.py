@@ -25,8 +25,10 @@ class Reports:
         self._shown: Report | None = None  # the same, or as it was last renewed
         self._period_s, self._again_s, self._is_debutant = renewals.period_s(model.round_s), math.inf, False
         self._plain = b""  # the newest report that no alarm called for
-        self._renewal = b""  # the newest
+        self._renewal = b""  # the newest, unless that is urgent
         self._complete_s = self._tick_s = -math.inf
+        self.warning_s = math.inf  # when it next renews ahead of its news
+        self._warned_s = -math.inf
 
     @property
     def has_begun(self) -> bool:
@@ -41,6 +43,20 @@ class Reports:
         self._last = self._shown = parcels.unpack_report(parcel, self._model)
         if self._last.is_complete:
             self._complete_s = self._last.t_s
+
+    def warn(self, state: Report, is_wanted: bool) -> None:
+        """Renews at the next tick, and again while that is wanted. An office that lacks the news closes the ground."""
+        if not (is_wanted and self._last):
+            self.warning_s, self._warned_s = math.inf, -math.inf
+            return
+        if state.t_s >= self.warning_s:
+            self.warning_s, self._warned_s = math.inf, state.t_s
+            if state.is_complete and (renewal := renewals.pack(state, self._last)):
+                self._post_renewal(renewal, URGENT, state, self._last)
+            else:
+                self._again_s = state.t_s + AGAIN_PERIODS * self._period_s
+                self._post_report(state, URGENT)
+        self.warning_s = min(self.warning_s, _tick_after(max(state.t_s, self._warned_s + self._period_s / 3)))
 
     def send(self, state: Report, is_busy: bool, rounds: int) -> None:
         """Posts whatever is due, so many `rounds` after the boot."""
@@ -69,9 +85,16 @@ class Reports:
         elif _is_outdated(last, state):
             self._post_report(state, ROUTINE)
         else:
-            self._relay.queue.remove(self._renewal)
-            self._relay.post(renewal, ROUTINE)
-            self._renewal, self._complete_s, self._shown = renewal, state.t_s, renewals.applied(renewal, last)
+            self._post_renewal(renewal, PROMPT if self._is_placed_again(state) else ROUTINE, state, last)
+
+    def _post_renewal(self, renewal: bytes, rank: int, state: Report, last: Report) -> None:
+        self._relay.queue.remove(self._renewal)
+        self._relay.post(renewal, rank)
+        self._renewal = b"" if rank == URGENT else renewal
+        self._complete_s, self._shown = state.t_s, renewals.applied(renewal, last)
+
+    def _is_placed_again(self, state: Report) -> bool:
+        return not self._is_shown_placed and _will_last(state.estimate, self._model)
 
     def _post_report(self, state: Report, rank: int, is_debut: bool = False) -> None:
         """After a debut, the whole report gets only what room there is."""
@@ -89,8 +112,8 @@ class Reports:
         """All stakes renew together, so that their renewals share frames. One that cannot tries again at each tick."""
         if (now_s := state.t_s) < self._tick_s:
             return False
-        self._tick_s = (now_s // renewals.TICK_S + 1) * renewals.TICK_S
-        if not self._is_shown_placed and _will_last(state.estimate, self._model):
+        self._tick_s = _tick_after(now_s)
+        if self._is_placed_again(state):
             return True
         return self._complete_s < (now_s // self._period_s - 1 / 3) * self._period_s
 
@@ -109,7 +132,11 @@ class Reports:
             return None
         if told_m <= USABLE_REACH_M:
             return ROUTINE if reach_m(estimate) > USABLE_REACH_M else None
-        return ROUTINE if _will_last(estimate, model) and told.region[0].a > 2 * USABLE_REACH_M else None
+        return PROMPT if _will_last(estimate, model) and told.region[0].a > 2 * USABLE_REACH_M else None
+
+
+def _tick_after(t_s: float) -> float:
+    return (t_s // renewals.TICK_S + 1) * renewals.TICK_S
 
 
 def _will_last(estimate: Estimate, model: Model) -> bool:
