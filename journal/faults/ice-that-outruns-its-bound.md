@@ -26,9 +26,23 @@ The first alarm comes after 1.7 hours at 40 m a day, 3 to 4 at 14, and 6 to 7 at
 
 **Cost.** A raised bound closes more ground where rounds are long: half of it at 14 m a day with rounds of 20 minutes.
 
-**Open.** A storm that begins before the fixes have shown the speed still leaves stakes outside their regions: coverage fell to 50% at 8 m a day, and just under 90% at 5.
-The tester's own case is such a one, and still falls to 50%. A plan's receivers have slow errors of 0.6 m, which the runs above lack. After six hours those leave 14 m a day only 3.1 deviations over the bound.
-Six receivers together would show 5.1, so pooling their evidence is the next thing to try.
+## Pooling the receivers
+
+A storm at hour 6 still took coverage to 50% in the tester's own case. A plan's receivers have slow errors of 0.6 m, which the runs above lack, and which leave 14 m a day only 3.1 deviations over the bound.
+
+Now a line that is 1.5 deviations over 1.25 bounds is a suspicion, which one spare value of the beacon's speed deviation tells. A receiver raises the bound if most of its anchors, and three at least, share its suspicion.
+I first meant to average the beacons' velocities. But each is shrunk towards zero by a share that its rounded deviation does not give. By estimate a vote has about the power of the mean, and needs no common heading.
+
+| form | runs of 8 that keep `honest`, at 14 m a day with slow errors |
+| --- | --- |
+| a suspicion must fit better than any jump | 0: a slow error often looks like one |
+| it need not | 4: the raised bound waited for the next stamp |
+| **it is stamped at once, and a deviation may be two bounds and not 1.5** | 7 |
+
+In 1,500 draws of six receivers' errors, four votes came at hour 6 in 97% at 14 m a day, 36% at 8, 1% at the bound and none at half of it. With deviations of up to three bounds that was 99, 55, 8 and 4%.
+
+**Open.** A storm that begins before the fixes have shown the speed still leaves stakes outside their regions. Growing by the highest speed that the fixes leave open would hold them.
+But after one hour that is about 25 m a day, so it would close every sound survey's early storms. I did not build it.
 Ranging intervals, bars and a restarted stake's circle still go by the stated bound.
 
 **Tests.** `tests/stake/gnss/test_speedometer.py`, and the expected failure `before_the_fixes_have_shown`.

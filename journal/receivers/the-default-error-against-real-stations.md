@@ -19,7 +19,22 @@ I ran 48 stakes with six receivers for six hours. Each error is fresh and wander
 
 No stake misled in any run. So the default holds for a middling station, and not if all receivers are as poor as the worst. The former 1.0 m does not either.
 
-**Not fixed.** 1.7 m would do here, but 1.0 m already left [5 of 40 surveys of twelve](../project/realistic-defaults.md) partly closed, with sound receivers.
-The cause is that a stake does not measure its own receiver's scatter, and I did not try that.
+A wider default is no fix: 1.0 m already left [5 of 40 surveys of twelve](../project/realistic-defaults.md) partly closed, with sound receivers.
 
-**Test,** expected to fail: `test_regions_hold_though_all_receivers_scatter_by_4_m`.
+**Causes.** A stake did measure the steps between its fixes, but took all the excess for fresh noise, which averages away. Half of it was slow.
+Steps say nothing before the fourth fix. Until then three receivers of six often agreed by chance, and outvoted the rest.
+
+**Fix.** Each row adds to those above. The surveys have 20 stakes, with six receivers that scatter by 4 m.
+
+| change | runs that break `honest` |
+| --- | --- |
+| none | 6 of 16 |
+| A track keeps 1.5 times the excess as a lasting error. A receiver's test gains the hypothesis that all fixes scatter by 2, 4 or 8 m | 2 of 24, both before round 22 |
+| Where three of a stake's anchors doubt themselves by 2.5 to 20 m, its region holds that for all | 2 of 32 in 45 rounds |
+| A track's noise beyond the data sheet counts as such a doubt | 1 of those 2 |
+
+The second row failed where only the receivers with the sharpest baselines saw the scatter. Their doubts moved all weight to those that saw nothing.
+
+**Cost.** Such a survey is now closed nearly all the time. Before, it opened 0 to 0.33.
+
+**Tests.** `tests/stake/gnss/test_poor_receivers.py`.

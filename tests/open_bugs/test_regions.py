@@ -23,10 +23,18 @@ def test_a_small_shared_offset_is_seen_before_the_first_map_opens(tmp_path, requ
 
 
 def test_regions_hold_in_a_storm_before_the_fixes_have_shown_that_the_ice_outruns_its_bound(tmp_path, request):
-    scores = stormy_beyond_the_bound(tmp_path, speed=8, seed=16)[1].scores
+    scores = stormy_beyond_the_bound(tmp_path, speed=14, first_round=18)[1].scores
     assert not scores.misleading.any()
-    expect_failure(request, "no one receiver has disproved the bound after 2 m of travel")
+    expect_failure(request, "a metre of travel does not disprove the bound")
     assert scores.covered.mean(axis=1).min() >= 0.9
+
+
+def test_an_offset_that_all_receivers_but_one_have_from_the_start_misleads_nobody(tmp_path, request):
+    plot = Plot(5, 4, lambda z: 0.5 + 0 * z, receivers=6)
+    fault = plot.fault("gps_error", 0, None, plot.select(np.flatnonzero(plot.gps)[1:]), offset_m=[40, 0])
+    scores = judged(plot.scenario(tmp_path, 30, fault=[fault]), tmp_path / "run").scores
+    expect_failure(request, "the sound receiver is outvoted, so that one wrong receiver closes no ground")
+    assert not scores.misleading.any()
 
 
 def test_a_moved_group_on_few_links_is_named_within_30_rounds(tmp_path, request):

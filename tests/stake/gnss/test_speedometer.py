@@ -25,11 +25,11 @@ def findings(places, model=MODEL, seed=1):
     return np.array(found).T
 
 
-def stormy_beyond_the_bound(folder, speed, seed=1):
+def stormy_beyond_the_bound(folder, speed, seed=1, first_round=72):
     plot = Plot(6, 4, lambda z: speed + 0 * z, round_s=300, bound=2 * speed, receivers=6, seed=seed)
-    storm = plot.fault("silence", 72, 144, plot.select(plot.places.real > 0))
+    storm = plot.fault("silence", first_round, 144, plot.select(plot.places.real > 0))
     told = {"terrain": {"max_speed_m_per_day": 3.0}}
-    return plot, judged(plot.scenario(folder, 250, fault=[storm], datasheet=told), folder / "run")
+    return plot, judged(plot.scenario(folder, first_round + 178, fault=[storm], datasheet=told), folder / "run")
 
 
 def test_a_storm_on_ice_that_outruns_its_bound_leaves_stakes_in_their_regions(tmp_path):
@@ -37,6 +37,12 @@ def test_a_storm_on_ice_that_outruns_its_bound_leaves_stakes_in_their_regions(tm
     assert report.holds, report.text()
     alarms = report.run.record.table("alarms").to_pylist()
     assert {row["about"] for row in alarms if row["kind"] == "speed"} == set(plot.ids[plot.gps])
+
+
+def test_regions_hold_in_a_storm_before_any_one_receiver_has_disproved_the_bound(tmp_path):
+    scores = stormy_beyond_the_bound(tmp_path, speed=8, seed=16)[1].scores
+    assert not scores.misleading.any()
+    assert scores.covered.mean(axis=1).min() >= 0.9
 
 
 def test_a_receiver_that_drifts_and_is_left_out_raises_nobodys_bound(tmp_path):

@@ -27,6 +27,7 @@ STALE_ROUNDS = 50  # from this age on, a GPS stake counts as further away with e
 EXPIRED_ROUNDS = 2**14  # a track is forgotten long before its 16-bit stamp could come round as new
 OVERDUE_SPEED = 0.45  # of the speed bound: the doubt about a receiver that has fallen silent while others are heard
 RAISED = 1.5  # speed bounds. A track whose speed has a greater deviation on air gives a raised bound in its place
+SUSPECTED = 1.25  # speed bounds. This deviation stands for a suspicion of the bound, since no true one is over 1
 BREAK = 5.0  # standard deviations, beyond any move of the ice, at which a track does not continue the one before it
 EXCLUDED_RADII = 4.0  # of the survey: a wrong fix says nothing, though two that were swapped would vote for a mirror
 BARE, UNCHECKED_M = 3, 5.0  # so few fixes place a stake with none to spare: each has this doubt until it is checked
@@ -225,6 +226,15 @@ class Beacons:
         """See `Speedometer.raised_m_per_s`."""
         return track.speed_sigma if track.speed_sigma > RAISED * self._model.bound_m_per_s else 0.0
 
+    def _suspects_bound(self, track: Track) -> bool:
+        return track.speed_sigma > 0.5 * (1.0 + SUSPECTED) * self._model.bound_m_per_s
+
+    @property
+    def is_bound_suspected(self) -> bool:
+        """By most of the receivers that are believed, and three at least. See `Speedometer.second`."""
+        votes = [self._suspects_bound(each.last) for each in self.live() if each.last and not each.verdict.excluded]
+        return sum(votes) >= max(BARE, len(votes) // 2 + 1)
+
     def _review_bound(self) -> None:
         """A fix that drifts looks fast too. So one that is left out raises nothing, nor does a silent one alone."""
         believed = {each: each.last for each in self.held.values() if each.last and not each.verdict.excluded}
@@ -361,6 +371,8 @@ class Beacons:
             if jump_m > 0 or verdict != SOUND:
                 verdict = self._sequel(beacon, verdict, jump_m, noise_m)
         beacon.last, beacon.verdict, beacon.overdue, self.changed = track, verdict, False, True
+        if self._suspects_bound(track) and not self.raised_by(track):
+            speed_sigma = self.table.item(slot, SPEED_SIGMA) if last else SPEED_PRIOR * model.bound_m_per_s
         if self.raised_by(track) or self.bound_m_per_s > model.bound_m_per_s:
             self._review_bound()
             speed_sigma = min(speed_sigma, SPEED_PRIOR * model.bound_m_per_s)

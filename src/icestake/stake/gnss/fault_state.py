@@ -93,6 +93,7 @@ class FaultState:
         self.first_error = 0j  # while it is left out, if it may have been off from its first fix
         self._was_sound = False  # by the word of several witnesses, once their baselines had settled
         self._shown_m = 0.0  # among few receivers, the error that their misfit makes credible
+        self._scatter_m = 0.0  # see `raim.scatter_m2`
         self._jump = 0j  # by which it was seen to go wrong, while it is out for that. This settles a dispute
         self._followed: Receiver | None = None  # the track of the last wake
         self._witnesses = 0  # behind the verdict: up to those that it takes, or all in a dispute
@@ -105,7 +106,7 @@ class FaultState:
     @property
     def evident_m(self) -> float:
         """The doubt that has evidence."""
-        return min(self.verdict.doubt_m, max(self.suspected_m, self._shown_m))
+        return min(self.verdict.doubt_m, max(self.suspected_m, self._shown_m, self._scatter_m))
 
     @property
     def is_adjourned(self) -> bool:
@@ -239,6 +240,8 @@ class FaultState:
             if is_among_few and shown_m > max(doubt_m, NEWS_M):
                 doubt_m = self._shown_m = shown_m
             self.turn_m = min(self.turn_m, doubt_m)
+        self._scatter_m = math.sqrt(test.others.scatter_m2(test.receiver, test.everyone))
+        doubt_m = max(doubt_m, self._scatter_m)
         is_early = is_first and is_among_few  # the first baselines to arrive are poor, and nobody outvotes this fix
         has_enough = test.heard >= self._fewest_witnesses(test.receiver) or test.everyone.fits_pose
         is_firm = self.rounds >= self._grown_round + FIRMING_ROUNDS

@@ -19,8 +19,9 @@ CONFIRMED = 2  # fixes that make a track
 DATED_ROUNDS = 2  # a fix stamped this far outside the time since the last wake is misdated
 LEAST_STEPS, STEPS = 3, 64  # from which a receiver's scatter is learnt
 JUMP = 7.0  # of the mean square of a step: a longer one is no noise ...
-NOISIEST = 25.0  # ... and that mean is at most this many times the data sheet's
+NOISIEST = 100.0  # ... and that mean is at most this many times the data sheet's
 CHANCE = 4.0  # standard errors by which the steps must pass the data sheet
+LASTING = 1.5  # steps cannot show a slow error. It is taken to be this many times the excess, as in a plan's receivers
 GRID_M = 0.0185  # the coarsest that a receiver may round to: five decimals of a minute
 FLUKE = 1e-7  # a sound receiver's rounding makes one more repeat than marks it frozen less often than this
 
@@ -84,7 +85,9 @@ class FixGate:
         self.faulty = misdated_s > DATED_ROUNDS * model.round_s
         if doubt_m <= self._slight_m:
             fix = fix._replace(t_s=t_s)
-            taker = self._sort(fix, doubt_m**2 + self._scatter.excess_m2(fix))
+            excess_m2 = self._scatter.excess_m2(fix)
+            taker = self._sort(fix, doubt_m**2 + excess_m2)
+            taker.unstated_m2 = LASTING * excess_m2
             self._exposed, self._gap_s = taker if model.bound_m_per_s * gap_s > self._slight_m else None, gap_s
             if taker is self.current:
                 self.speedometer.take(fix)

@@ -38,6 +38,8 @@ DILUTED = 2.5, 3.5  # the dilution over which a turn comes to rest on one fix. A
 BARE_SHARE = 0.45  # (2 / 3)²: an error passes unseen up to two deviations, and a region spans three of a doubt
 MESH_SLACK = 1.6  # of the doubt that the mesh leaves: 16 particles understate a variance so far one time in seven
 BARE_DEVIATIONS = 2.0  # among three, regions reach so far beyond the error that the mesh shows, however slight that is
+SCATTERS_M, POOR = (2.0, 4.0, 8.0), 0.01  # by which all receivers may pass their data sheet, and the odds of each
+SHOWN_POOR = 0.3  # the probability from which they are taken to
 _UNHEEDED = 1e-8  # the weight of a wrong receiver, which settles only what the sound ones leave free
 
 
@@ -228,6 +230,23 @@ def _own_error(chi2: float, pull: Floats, precision: Floats, has_spare: bool) ->
     wrong = 0.5 + 0.5 * math.tanh(0.5 * log_odds)
     doubt_m2 = float(min(wrong / CREDIBLE, 1.0) * (SHOWN * error @ error + HIDDEN * major_m2))
     return float(np.logaddexp(0.0, log_odds) - 0.5 * chi2), doubt_m2, doubt_m2 * -math.expm1(-0.5 * error @ pull)
+
+
+def scatter_m2(figure: Figure, fixes: Points, scale_sigma: float) -> float:
+    """The variance by which every fix is worse than it says, if that explains them about as well as wrong ones do.
+
+    Among poor receivers a few agree by chance, and would pass for sound ones that outvote the rest.
+    """
+    fixes, centred = fixes - fixes.mean(), figure.places - figure.places.mean()
+    extras_m2, misses = np.square([0.0, *SCATTERS_M]), [_misses(centred, hand) for hand in (fixes, fixes.conj())]
+    precisions = np.array([_precision(Figure(centred, figure.v + m2, figure.b), scale_sigma) for m2 in extras_m2])
+    misfits, log_dets = np.minimum(*(each @ precisions @ each for each in misses)), np.linalg.slogdet(precisions)[1]
+    if not misfits[0] > (redundancy := 2 * len(fixes) - 3):
+        return 0.0
+    logs = math.log(POOR) + 0.5 * (log_dets - log_dets[0] - (FREEDOM + redundancy) * np.log1p(misfits / FREEDOM))
+    logs[0] = _weigh(figure, fixes, scale_sigma)[1]
+    shares = np.exp(logs - np.logaddexp.reduce(logs))
+    return float(shares @ extras_m2 / (1.0 - shares[0])) if 1.0 - shares[0] > SHOWN_POOR else 0.0
 
 
 def implied_m(places: Points, doubts_m: Floats) -> float:

@@ -59,6 +59,7 @@ class Receiver:
         self._position = self._velocity = self._slow = self._drift = 0.0j
         self._pp = self._pv = self._vv = self._pe = self._ve = self._ee = 0.0
         self.fixes = 0
+        self.unstated_m2 = 0.0  # a lasting error that the data sheet lacks, and that no averaging removes
         self.is_resumed = False  # its fixes continue the track of an earlier life
         self._first: list[Fix] = []  # all of this life's, while an earlier life's track may still turn up
 
@@ -158,4 +159,5 @@ class Receiver:
     def track(self, t_s: float) -> Track:
         pp, _, vv = self._predict(t_s - self.fixed_s)
         position = self._position + self._velocity * (t_s - self.fixed_s)
-        return Track(t_s, position, self._velocity, math.sqrt(max(pp, 0.0)), math.sqrt(max(vv, 0.0)))
+        noise_m = math.sqrt(max(pp, 0.0) + self.unstated_m2)
+        return Track(t_s, position, self._velocity, noise_m, math.sqrt(max(vv, 0.0)))

@@ -2,6 +2,8 @@
 
 Its track cannot tell, since that filter believes the bound. So plain lines are fitted to the newest fixes, over windows
 of many lengths. A jump is no speed: a line must fit as well as the fixes' scatter allows, and better than any one jump.
+
+What is too faint for one receiver to prove is a suspicion. It raises the bound once most receivers near by have one.
 """
 
 import math
@@ -19,6 +21,7 @@ WINDOWS = 8, 12, 16, 24, 32, 48, 64, 96, 128, 192, 256  # in fixes ...
 SPACING_S = 500.0  # ... that are at least this far apart
 SURE = 6.0  # deviations over the bound, which raise it and the alarm
 LIKELY, CLEAR = 3.5, 1.25  # so many over this many bounds raise it too, if one deviation is less than the bound
+FAINT, VAGUEST = 1.5, 2.0  # so many over `CLEAR` bounds are a suspicion, if one deviation is under this many bounds
 ROUGHEST = 2.5  # a line may leave so many times the variance of the fixes
 
 
@@ -27,6 +30,7 @@ class Speedometer:
         self._model = model
         self._fixes: deque[tuple[float, float, float]] = deque(maxlen=WINDOWS[-1])
         self._raised_m_per_s = 0.0
+        self.suspected_m_per_s = 0.0  # a speed beyond the bound, or 0
         self._likely_for = self._sure_for = 0  # further fixes. A finding stands for as many as gave it
 
     @property
@@ -47,6 +51,11 @@ class Speedometer:
         if raised_m_per_s and not self._raised_m_per_s:
             self._raised_m_per_s, self._likely_for = raised_m_per_s, WINDOWS[-1]
 
+    def second(self) -> None:
+        """Takes word that most receivers near by share its suspicion."""
+        if self._likely_for <= WINDOWS[0]:
+            self._raised_m_per_s, self._likely_for = MARGIN * self.suspected_m_per_s, WINDOWS[0]
+
     def take(self, fix: Fix) -> None:
         fixes, bound = self._fixes, self._model.bound_m_per_s
         if fixes and fix.t_s < fixes[-1][0] + SPACING_S:
@@ -56,32 +65,35 @@ class Speedometer:
         if len(fixes) < WINDOWS[0]:
             return
         times_s, x, y = np.array(fixes).T
-        places, clearest = x + 1j * y, 0.0
+        places, clearest, self.suspected_m_per_s = x + 1j * y, 0.0, 0.0
         for count in sorted({min(each, len(fixes)) for each in WINDOWS}):
             speed, deviations = self._excess(times_s[-count:], places[-count:], bound)
+            self.suspected_m_per_s = speed or self.suspected_m_per_s
             if deviations > clearest:
                 self._raised_m_per_s, clearest = MARGIN * speed, deviations
                 self._likely_for = max(self._likely_for, count)
                 self._sure_for = max(self._sure_for, count * (deviations > SURE))
 
     def _excess(self, times_s: Floats, places: Points, bound: float) -> tuple[float, float]:
-        """The speed of some fixes, and the deviations by which it passes the bound. Those are 0 unless they count."""
+        """The speed of some fixes if it is suspect, and its deviations over the bound if those count; else 0."""
         times_s, places, gps = times_s - times_s.mean(), places - places.mean(), self._model.sheet.gps
         inertia, span_s, lasting_m2 = times_s @ times_s, times_s[-1] - times_s[0], slow_m2(self._model)
         speed = abs(velocity := complex(times_s @ places / inertia))
         if speed <= bound:
-            return speed, 0.0
+            return 0.0, 0.0
         misses = places - velocity * times_s
         left_m2 = _squares(misses) / (2 * len(misses) - 4)
         wandered_m2 = -2.4 * math.expm1(-span_s / gps.correlation_s) * lasting_m2  # 1.2 times that between the ends
         sigma = math.sqrt(max(left_m2, gps.sigma_m**2, 1e-4) / inertia + wandered_m2 / span_s**2)
-        is_likely = sigma < bound and speed > CLEAR * bound + LIKELY * sigma
-        if (deviations := (speed - bound) / sigma) < SURE and not is_likely:
-            return speed, 0.0
+        is_faint = sigma < VAGUEST * bound and speed > CLEAR * bound + FAINT * sigma
+        if (deviations := (speed - bound) / sigma) < SURE and not is_faint:
+            return 0.0, 0.0
         scatter_m2 = max(float(np.median(np.abs(np.diff(misses)))) ** 2 / (4.0 * math.log(2.0)), gps.sigma_m**2, 1e-4)
-        is_straight = left_m2 < ROUGHEST * (scatter_m2 + lasting_m2)
+        if left_m2 >= ROUGHEST * (scatter_m2 + lasting_m2):
+            return 0.0, 0.0
+        is_likely = deviations >= SURE or (sigma < bound and speed > CLEAR * bound + LIKELY * sigma)
         is_jump = _left_by_jump(places - velocity * (bound / speed) * times_s) < _squares(misses)
-        return speed, deviations if is_straight and not is_jump else 0.0
+        return speed, deviations if is_likely and not is_jump else 0.0
 
 
 def _squares(misses: Points) -> float:

@@ -7,7 +7,7 @@ each GPS stake gives the verdict on its own receiver, and everyone else goes by 
 import math
 from collections.abc import Callable, Sequence
 
-from icestake.stake.gnss.beacons import BREAK, LOOSEST_M2, Beacons
+from icestake.stake.gnss.beacons import BREAK, LOOSEST_M2, RAISED, SUSPECTED, Beacons
 from icestake.stake.gnss.charge import Charge
 from icestake.stake.gnss.fault_state import FIRMING_ROUNDS, SUSPECT_LINKS, TIED, FaultState
 from icestake.stake.gnss.first_map import FirstMap
@@ -168,6 +168,8 @@ class Station:
             state.was_checked &= self._continues_saved(echo)
         for fix in fixes:
             screen.take(fix, since_s, now_s)
+        if self.speedometer.suspected_m_per_s and self._beacons.is_bound_suspected:
+            self.speedometer.second()
         receiver = screen.current
         if receiver is None:
             if self._announced is not None and not self._told.excluded:  # its track has turned out to be void
@@ -206,11 +208,15 @@ class Station:
         news = receiver is not self._announced or self._beacons.revises(verdict, self._told)
         is_fixed = receiver.fixed_s >= self._told_s + (STAMP_ROUNDS - 3) * model.round_s
         news |= tie_m > 1.5 * self._stamped_tie_m + 0.5
+        news |= self.speedometer.raised_m_per_s > RAISED * self._beacons.bound_m_per_s and not verdict.excluded
         if waited > STAMP_ROUNDS or hurried or (news and waited > 0) or (is_fixed and waited > 0):
             self._stamped, self._stamped_tie_m, self._announced, self._told = tick, tie_m, receiver, verdict
             track, self._told_s = receiver.track(receiver.fixed_s), receiver.fixed_s
             self._noise_m = track.noise_m
-            sigma = self.speedometer.raised_m_per_s or min(track.speed_sigma, model.bound_m_per_s)  # see `raised_by`
+            meter, bound = self.speedometer, model.bound_m_per_s  # its findings take the place of the speed's deviation
+            sigma = meter.raised_m_per_s or (
+                SUSPECTED * bound if meter.suspected_m_per_s else min(track.speed_sigma, bound)
+            )
             self._beacons.announce(track._replace(noise_m=math.hypot(track.noise_m, tie_m), speed_sigma=sigma), verdict)
 
     def _tie_m(self, fellows: Fellows) -> float:

@@ -69,6 +69,10 @@ class Witnesses(NamedTuple):
         is_among_many = len(fixes) == MAX_BEACONS and self.model.box_radius_m >= raim.SMALL_SURVEY_M
         return 0.0 if is_among_many and raim.is_fold(figure, fixes, offset_m) else offset_m
 
+    def scatter_m2(self, receiver: Receiver, fellows: Fellows) -> float:
+        """See `raim.scatter_m2`."""
+        return raim.scatter_m2(*self._evidence(receiver, fellows)) if len(fellows.slots) > WITNESSES else 0.0
+
     def split(self, receiver: Receiver, fellows: Fellows) -> raim.Split:
         return raim.split(*self._evidence(receiver, fellows))
 

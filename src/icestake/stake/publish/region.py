@@ -10,6 +10,7 @@ from icestake.stake.bp.choice import Choice
 from icestake.stake.bp.mode import Mode
 from icestake.stake.bp.process_noise import Slip
 from icestake.stake.core.gaussian import Gaussian
+from icestake.stake.gnss import unexcluded
 from icestake.stake.gnss.kriging import fix_at
 from icestake.stake.model import Model
 from icestake.stake.ports import Ellipse, Estimate, Explanation
@@ -135,6 +136,7 @@ class Publisher:
             "bias": self._bias_m,
             "tilt": self._tilt_m,
             "dispute": self._anchors.disputes.offset_m,
+            "unexcluded": self._unexcluded_m,
             "obstacle": self._obstacle_m + self._play_m,
             "silence": _reach_m(last.region, last.x, last.y) - self._fresh_reach_m,
         }
@@ -214,8 +216,8 @@ class Publisher:
         self._tilt_m = self.tilted_m(now_s, region) if region else 0.0
         if self._tilt_m:
             region = self._tilted(region, self._tilt_m)
-        if play_m := self._play_m:
-            region = tuple(_widened(lobe, play_m) for lobe in region)
+        if unseen_m := math.hypot(self._play_m, self._unexcluded_m):
+            region = tuple(_widened(lobe, unseen_m) for lobe in region)
         if offset_m := _snap(self._anchors.disputes.offset_m + self._obstacle_m):
             region = _offset(region, offset_m)
         self._review_ties()
@@ -254,6 +256,10 @@ class Publisher:
     @property
     def _play_m(self) -> float:
         return 0.0 if self._anchors.own_fix else self._anchors.neck.play_m(self._anchors.images)
+
+    @property
+    def _unexcluded_m(self) -> float:
+        return unexcluded.by_scatter_m(self._anchors.beacons, self._model)
 
     def _tilted(self, region: tuple[Ellipse, ...], tilted_m: float) -> tuple[Ellipse, ...]:
         """Allows for stale altitudes, which do nothing to a stake's own fix."""
