@@ -34,6 +34,7 @@ FRESH_ROUNDS = 4  # another stake's reading arrives within this time, unless it 
 MENDED = 0.25  # of an old range's misfit in the mesh: a new one with less is no sign of a move
 TREND_DEVIATIONS = 3  # of a trend that has been carried for days. Results that agree with it do not sharpen it
 DEVIATIONS = 4  # of each end's belief, by which a place may be off
+SLIGHT = 2.2  # times the change that breaks a link, or about a usual semi-axis: regions hold so much
 STRANGER_MISS = 0.12  # of the radio's range: few NLOS paths put a new peer this far from where it says it is
 
 
@@ -415,12 +416,17 @@ class DisplacementMonitor:
         if len(broken) + silent > holding:
             accusers = broken.keys() - self._strangers.keys() - self._excused  # a new life may be of a moved stake
             is_sure = len(accusers) >= max(FOOTHOLDS, holding + silent + 1)  # silent ones may hold
-            hops = WARNING_HOPS * (len(self._sound - broken.keys()) >= COMPANIONS)
+            hops = WARNING_HOPS * (len(self._sound - broken.keys()) >= COMPANIONS and not self._is_slight(silent))
             least_m = median([abs(change_m) for _, change_m in broken.values()] or [0.0])
             return self._verdict(hops, is_sure, least_m)
-        if 3 * len(broken) >= holding and neighbours.round >= self._doubted + FRESH_ROUNDS:
-            return self._verdict(WARNING_HOPS)
-        return self._at_rim()
+        is_due = 3 * len(broken) >= holding and neighbours.round >= self._doubted + FRESH_ROUNDS
+        return self._verdict(WARNING_HOPS) if is_due and not self._is_slight(silent) else self._at_rim()
+
+    def _is_slight(self, lost: int) -> bool:
+        """Whether the links show no more than a narrow gap. Both its banks keep their ranges, and their places."""
+        changes_m = [change_m for _, change_m in self._broken_m.values()]
+        is_small = math.hypot(*changes_m) < SLIGHT * self._noise_m * math.sqrt(len(changes_m))
+        return is_small and lost <= len(changes_m) and not self._carriers
 
     def _blames_radio(self, holding: int) -> bool:
         """Whether the broken links show a radio's fault or its end. Notes the ranges before a fault."""
@@ -456,7 +462,7 @@ class DisplacementMonitor:
             if peer.link and peer.link.results > 1 and abs(peer.slant_m - range_m) < self._noise_m
             if neighbours.table[peer.slot, WIDTH] < sure_m
         ]
-        if not changes_m or neighbours.round < self._broke + RIM_ROUNDS:
+        if not changes_m or neighbours.round < self._broke + RIM_ROUNDS or self._is_slight(lost):
             return None
         is_rim = lost >= RIM_SIGNS or max(changes_m) - min(changes_m) > 2 * self._noise_m  # radios err alike
         least_m = min(map(abs, changes_m)) * (len(changes_m) > 1)
