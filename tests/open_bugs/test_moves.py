@@ -4,21 +4,8 @@ import numpy as np
 
 from tests.open_bugs.marks import expect_failure
 from tests.stake.integrity.test_displacement import moved_alarms, settled
-from tests.stake.net import Net, grid
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
-
-
-def test_a_group_that_is_carried_off_in_an_outage_with_most_of_its_receivers_closes(request):
-    net = Net(grid(7), gps=("0,0", "0,6", "2,3", "3,0", "6,6")).run(45)
-    group = {name for name in net.places if name < "4"}
-    assert all(map(net.covered, group))
-    net.gps = set()
-    net.run(30)
-    for name in group:
-        net.places[name] -= 400
-    expect_failure(request, "it has the inputs of the part that stays when the rest is carried off")
-    assert all(map(net.run(40).covered, group))
 
 
 def test_a_stake_whose_peers_are_moved_while_running_never_calls_itself_moved(request):

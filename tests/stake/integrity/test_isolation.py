@@ -67,7 +67,21 @@ def test_receivers_that_are_carried_off_during_an_outage_do_not_keep_their_group
     net = Net(grid(7), gps=(*RECEIVERS, "0,2", "0,4")).run(45)
     net.gps = set()
     assert all(map(carry(net.run(40), GROUP).covered, GROUP))
-    assert all(map(net.is_open, RECEIVERS))
+    assert all(map(net.covered, net.places))
+    net.gps = set(RECEIVERS)
+    assert all(map(net.run(15).is_open, RECEIVERS))
+
+
+@pytest.mark.parametrize("rounds", [30, 43])
+def test_a_group_that_is_carried_off_in_an_outage_with_most_of_its_receivers_closes(rounds):
+    net = Net(grid(7), gps=("0,0", "0,6", "2,3", "3,0", "6,6")).run(45)
+    group = {name for name in net.places if name < "4"}
+    assert all(map(net.covered, group))
+    net.gps = set()
+    net.run(rounds)
+    for name in group:
+        net.places[name] -= 400
+    assert all(map(net.run(30).covered, group))
 
 
 def test_a_group_that_is_carried_off_with_most_of_its_receivers_closes():

@@ -5,7 +5,8 @@ them. So its regions must hold both accounts. Only its rim has lost peers, so th
 belief is kept, and is published again with the first news.
 
 Word of the anchors is their news, or the calls of a quorum. Without it one lost link is enough. A rim of many links
-does not wait for calls that may be on their way, and only those of all anchors outweigh it.
+does not wait for calls that may be on their way, and only those of all anchors outweigh it. So a rim that forms in the
+middle of an outage, as one anchor's calls end, closes both sides: neither can tell which was carried off.
 """
 
 import math
@@ -37,7 +38,8 @@ class IsolationMonitor:
         self._round_s = model.round_s
         self._company_s = math.inf  # since when it has heard peers. Silence or a pause is no sign of a move
         self._woke = 0, math.inf  # the round and the time of the last full wake
-        self._news_until_s = self._word_until_s = -math.inf  # a link that ends by then has ended with them
+        self._all_s = -math.inf  # since when every anchor has been heard
+        self._news_until_s = self._word_until_s = self._all_until_s = -math.inf  # a link that ends by then ends with it
         self._told: dict[Peer, int] = {}  # the peers' counts, since the last news
         self._cut, self._is_cut_off = 0, False  # the second is by anyone's account, since the last word
         self._said = bytes(1)
@@ -68,7 +70,9 @@ class IsolationMonitor:
             self._told, self._cut, self._news_until_s = {}, 0, news_s + TOGETHER * absent_s
         if word_s > self._word_s:
             self._is_cut_off, self._word_until_s = False, word_s + TOGETHER * absent_s
-        self._heard_s, self._news_s, self._word_s = heard_s, news_s, word_s
+        if (all_s := self.roll_call.all_heard_s) > self._all_s:
+            self._all_until_s = all_s + TOGETHER * absent_s
+        self._heard_s, self._news_s, self._word_s, self._all_s = heard_s, news_s, word_s, all_s
         is_at_rim = now_s - news_s >= NO_NEWS * absent_s and self._review_rim(now_s, absent_s)
         is_cut_off = self._review_cut_off(now_s - word_s - self.roll_call.delay_s, absent_s)
         self._say(bytes((self._cut | CUT_OFF * is_cut_off,)) + self.roll_call.record())
@@ -80,22 +84,28 @@ class IsolationMonitor:
         paused_s = now_s - woke_s - (neighbours.round - woke_round + 1) * self._round_s
         unheard_s = neighbours.heard_s - self._heard_s
         away_s = unheard_s if unheard_s > SILENT * absent_s else max(paused_s, 0.0)
-        if self._heard_s < self._news_until_s:
-            self._news_until_s = min(self._news_until_s + away_s, now_s + TOGETHER * absent_s)
-        if self._heard_s < self._word_until_s:
-            self._word_until_s = min(self._word_until_s + away_s, now_s + TOGETHER * absent_s)
+        self._news_until_s, self._word_until_s, self._all_until_s = (
+            min(until_s + away_s, now_s + TOGETHER * absent_s) if self._heard_s < until_s else until_s
+            for until_s in (self._news_until_s, self._word_until_s, self._all_until_s)
+        )
         self._woke = neighbours.round, now_s
 
     def _review_rim(self, now_s: float, absent_s: float) -> bool:
-        """Counts the links that were lost as the news ended. Returns whether its own are too many for outages."""
-        lost, kept = self._parted(self._news_s, self._news_until_s, absent_s)
-        if len(lost) < max(LEAST_LOST, LOST_SHARE * len(lost + kept)) or not self._are_ranged(kept, lost):
-            lost = []
-        lost = [peer for peer in lost if peer.tries >= LEAST_TRIES]
-        if not self.roll_call.has_quorum or self.roll_call.misses_one(now_s):
-            cut = max(self._cut, len(lost))
+        """Counts the links that were lost as the news, or an anchor's calls, ended. Returns whether it has any."""
+        lost, misses_one = self._rim(self._news_s, self._news_until_s, absent_s), self.roll_call.misses_one(now_s)
+        if misses_one and self._all_s > self._news_s:
+            lost = max(lost, self._rim(self._all_s, self._all_until_s, absent_s))
+        if misses_one or not self.roll_call.has_quorum:
+            cut = max(self._cut, lost)
             self._cut = CUT_LINKS if cut + sum(self._told.values()) >= CUT_LINKS else cut
         return bool(lost)
+
+    def _rim(self, since_s: float, until_s: float, absent_s: float) -> int:
+        """How many links the stake lost at about that time, if they are too many for outages."""
+        lost, kept = self._parted(since_s, until_s, absent_s)
+        if len(lost) < max(LEAST_LOST, LOST_SHARE * len(lost + kept)) or not self._are_ranged(kept, lost):
+            return 0
+        return sum(peer.tries >= LEAST_TRIES for peer in lost)
 
     def _review_cut_off(self, wordless_s: float, absent_s: float) -> bool:
         """Whether there is no word of the anchors, and some link was lost as that began."""

@@ -35,6 +35,13 @@ class RollCall:
         return max(times_s[len(self._anchors()) // 2 :], default=-math.inf)
 
     @property
+    def all_heard_s(self) -> float:
+        """The latest time since which every anchor has called, or else that of the last news."""
+        if not self._calls or not self._anchors() <= self._calls.keys():
+            return self._news_s
+        return min(t_s for _, t_s in self._calls.values())
+
+    @property
     def has_quorum(self) -> bool:
         """Whether a quorum, of two at least, has called since the last news."""
         return len(self._calls) > 1 and self.heard_s > self._news_s
@@ -47,10 +54,10 @@ class RollCall:
         return max(self._beacons.span_m / self._range_m - FREE_HOPS, 0.0) * HOP_SHARE * self._absent_s
 
     def misses_one(self, now_s: float) -> bool:
-        """Whether some anchor has had time to call since the last news, and has not."""
+        """Whether some anchor has had time to call since it was last heard, and has not."""
         hops = max(self._beacons.furthest_m / self._range_m - FREE_HOPS, 0.0)
-        due_s = self._news_s + (FIRST_CALL + CALL_SHARE + hops * HOP_SHARE) * self._absent_s
-        return now_s > due_s and not self._anchors() <= self._calls.keys()
+        due_s = self.all_heard_s + (FIRST_CALL + CALL_SHARE + hops * HOP_SHARE) * self._absent_s
+        return now_s > due_s and bool(self._anchors())
 
     def record(self) -> bytes:
         return b"".join(_CALL.pack(name, number % 256) for name, (number, _) in self._calls.items())
