@@ -11,16 +11,6 @@ from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
 
 
-def test_no_reading_is_misdated_far_from_receivers_after_all_restart_with_one_wrong_clock(tmp_path, request):
-    plot = Plot(16, 2, lambda z: 0.5 + 0 * z, among=lambda z: z.real < -200)
-    faults = [plot.fault("crash", 10, 3, {"all": True}, disk="empty")]
-    faults += [plot.fault("clock", 11, None, {"all": True}, step_s=86400)]
-    acks = judged(plot.scenario(tmp_path, 25, fault=faults), tmp_path / "run").run.record.table("acks")
-    assert len(acks)
-    expect_failure(request, "stakes range before the receivers' word reaches them")
-    assert max(acks["last_s"].to_pylist()) < 80 * ROUND_S
-
-
 def test_an_age_is_not_much_too_old_after_a_restart_in_a_storm(tmp_path, request):
     plot = Plot(4, 3, lambda z: 0.5 + 0 * z)
     faults = [plot.fault("silence", 400, None, {"all": True}), plot.fault("crash", 402, 1, {"all": True})]

@@ -473,8 +473,6 @@ def test_the_loss_of_both_disk_and_clock_leaves_regions_honest_and_only_the_epoc
     assert promises["honest"].holds and promises["widening"].counts.keys() <= {"epoch"}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="with no disk and a clock at zero, a stake takes the head start again"
-)
-def test_the_budget_outlasts_the_loss_of_both_disk_and_clock(tmp_path):
-    assert lose_disk_and_clock(tmp_path, 16)["budget"].holds
+@pytest.mark.parametrize("first_round", [8, 16, 30])
+def test_the_budget_outlasts_the_loss_of_both_disk_and_clock(tmp_path, first_round):
+    assert lose_disk_and_clock(tmp_path, first_round)["budget"].holds

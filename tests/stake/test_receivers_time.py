@@ -69,3 +69,25 @@ def test_no_reading_is_misdated_after_all_stakes_restart_with_one_wrong_clock(tm
     acks = judged(plot.scenario(tmp_path, 70, fault=faults), tmp_path / "run").run.record.table("acks")
     assert len(acks)
     assert max(acks["last_s"].to_pylist()) < 80 * ROUND_S
+
+
+@pytest.mark.parametrize(("disk", "step_s"), [("empty", 86400), ("keep", 86400), ("keep", 1800), ("empty", 0)])
+def test_no_reading_is_misdated_far_from_receivers_after_all_restart_with_one_wrong_clock(tmp_path, disk, step_s):
+    plot = Plot(16, 2, lambda z: 0.5 + 0 * z, among=lambda z: z.real < -200)
+    faults = [plot.fault("crash", 10, 3, {"all": True}, disk=disk)]
+    faults += [plot.fault("clock", 11, None, {"all": True}, step_s=step_s)] * bool(step_s)
+    acks = judged(plot.scenario(tmp_path, 40, fault=faults), tmp_path / "run").run.record.table("acks").to_pylist()
+    assert max(row["last_s"] for row in acks) < 41 * ROUND_S
+    assert {row["stake"] for row in acks if row["last_s"] > 13 * ROUND_S} & set(plot.ids[-4:])
+
+
+def test_readings_wait_only_so_long_where_no_receiver_is_heard():
+    assert not any(each.may_date for each in chain(0.0, {}, 15)[0])
+    assert all(each.may_date for each in chain(0.0, {}, 41)[0])
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_no_reading_is_dated_by_a_time_that_only_won_among_wrong_clocks(tmp_path, seed):
+    plot = Plot(16, 2, lambda z: 0.5 + 0 * z, among=lambda z: z.real < -200, seed=seed)
+    record = judged(plot.scenario(tmp_path, 35, radio={"clock_error_s": DAY_S}), tmp_path / "run").run.record
+    assert 0 < max(record.table("acks")["last_s"].to_pylist()) < 36 * ROUND_S

@@ -418,6 +418,7 @@ class Incarnation:
         self.notes += notes
         for reading in fresh:
             if reading.b == self._address:
+                self._clock.note_ranged(reading.last_s)
                 wait_s = max(LISTENER_ROUNDS * self._model.round_s, LISTENER_SPANS * (reading.lead_s + reading.lag_s))
                 self._listened_until_s = max(self._listened_until_s, self._now_s + wait_s)
             elif self.ledger.is_unanswered(reading):

@@ -70,8 +70,8 @@ def has_entry(disk: Disk) -> bool:
 
 
 def last_time_s(disk: Disk) -> float:
-    """Of its last entry. Infinity on a new disk."""
-    return last.time_s if (last := _load(disk)) else math.inf
+    """Of its last entry or wake. On a new disk it is the survey's start."""
+    return max(last.time_s, _last_wake_s(disk, last)) if (last := _load(disk)) else 0.0
 
 
 def note_wake(disk: Disk, entry_s: float, now_s: float) -> None:

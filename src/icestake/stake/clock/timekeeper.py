@@ -32,12 +32,12 @@ TOLERANCE_TICKS = 16
 YOUNG_ROUNDS = 5  # times kept for spans this close are equally old
 LATELY_ROUNDS = 30
 CALL_ROUNDS, CALLERS = 2, 8  # a stake states its time at most this often, and in a crowd about this many do
-LONG_DOWNTIME_S = 3600.0  # may be a short one and a clock that has jumped ahead, as to another time zone
+WORD_ROUNDS = 40  # after a downtime, readings wait so long for word of a receiver, which goes about a hop a round
 LEAST_FAR_S = 150.0  # beyond two tolerances. A smaller error is not worth a new life for every stake
 NEAR_TICKS = 20  # at the edge of the tolerance only one of two stakes may dissent, so these are slewed to as well
 SLEW_RATE = 0.1  # seconds a second
-# A tick also shows a standing: its time began with the survey, or its sender is repaying the first hour's head start
-# although its time says that it need not.
+# A tick also shows a standing: its time is proven, or its sender is repaying the first hour's head start although its
+# time says that it need not.
 PLAIN, PROVEN, REPAYING = range(3)
 NEW_DISK_S = 600.0  # an older one would owe so much at once that it fell silent
 BORROWED_BOOTS = range(251, 256)  # the boot numbers of lives whose own clock does not show their time
@@ -73,9 +73,10 @@ class Timekeeper:
         self._least_epoch, self._epoch_from_s = max(epoch, clock_s + ahead_s), max(epoch - ahead_s, clock_s)
         self._boot_clock_s = clock_s  # as the clock is now set
         self._timer_s = self._slew_s = self._kept_from_s = 0.0
-        # A time is proven if it began with the survey, or a neighbour's proven time agrees with it.
+        # A time is proven if it began with the survey, or a receiver or a neighbour's proven time agrees with it.
         self._is_proven = clock_s == self.now_s == self.budget_s and abs(clock_s) <= self.tolerance_s
         self._budget_skip_s = None if self.budget_s == clock_s else 0.0  # what the budget has yet to skip
+        self._took_false_start = False  # it booted long after the survey began, with a clock that said otherwise
         self._merit = merit_of(self.now_s, self._is_guess)
         self._evidence_s: float | None = None
         self._age_s = self._fastest_m_per_s = 0.0  # of the last estimate, and of any since its evidence
@@ -87,7 +88,7 @@ class Timekeeper:
         self.rounds = 1  # ... and how many of them have passed. A pause beyond that counts for none
         self._began_s = 0.0  # by the timer: when the stake's round did
         self.is_steady = True  # since the last wake, the clock has not stepped and the time has not slewed
-        self._was_long_off = self.now_s - last_s >= max(LONG_DOWNTIME_S, self._lease_s)
+        self._awaits_word = self.now_s - last_s > self._far_s(0.0)  # the downtime may be a clock that has jumped ahead
         self._objections = objections.Objections(own_address, self.tolerance_s)
         self._is_fixed = self._is_denied = False  # receivers have shown this time; its own shows another
         lead_s = math.nan if self._is_guess else logbook.stored_lead_s(disk)  # a guess is no witness
@@ -136,9 +137,14 @@ class Timekeeper:
         """Whether the time is sure enough to be stored with a reading."""
         if self._poll.is_tied(self._origin_s, self._round) or self._objections.is_open(self._round):
             return False
+        if self._awaits_word and not self._is_proven and self._round <= WORD_ROUNDS:
+            return False
         is_young = self._timer_s - self._kept_from_s < YOUNG_ROUNDS * self._round_s
-        is_waiting = self._was_long_off and not (self._is_proven or self._is_fixed)
-        return not (is_young and (self._is_guess or is_waiting or self._disputed == self._round))
+        return not (is_young and (self._is_guess or self._disputed == self._round))
+
+    def note_ranged(self, t_s: float) -> None:
+        """A neighbour has taken a reading. If that was in this life, it has had word of a receiver, or given up."""
+        self._awaits_word &= t_s < self._origin_s
 
     def between_wakes(self, clock_s: float) -> float:
         """The survey time of a reading of the clock, unless the clock has stepped since the last wake."""
@@ -184,6 +190,7 @@ class Timekeeper:
             fixes = [fix._replace(t_s=restamped(fix.t_s)) for fix in fixes]
         if fixes and abs(step_s) <= self._usual_s:  # a step may have spoilt the stamp
             self._check_by(fixes[-1])
+            self._awaits_word &= self._is_denied
         return frames, fixes
 
     def agreeing(self, messages: list[wire.Message]) -> list[wire.Message]:
@@ -203,6 +210,7 @@ class Timekeeper:
         if messages and (self._agreed is None or self._round % SAMPLE_ROUNDS < self.rounds):
             self._sample(messages)
         if not self._is_proven:
+            self._awaits_word = self._awaits_word and not any(each.calm and each.tick for each in kept)
             self._learn_the_hour({(each.tick - 1) // wire.ALL_TICKS for each in kept if self._is_fresh(each)})
         if len(kept) < len(messages):
             self._dispute(set(messages).difference(kept), len(messages))
@@ -237,9 +245,10 @@ class Timekeeper:
         poll.change(self._origin_s, best.clocks, self._round)
         self._kept_from_s = self._timer_s - (best.kept_s if best.backing else min(best.kept_s, own.kept_s))
         self._merit, self._agreed, self._slew_s, self._evidence_s = best.merit, self._round, 0.0, None
+        self._took_false_start = self._budget_from_s < min(RUSH_S, self._origin_s - self._far_s(0.0))
         # By either time, the first hour's head start may still have to be repaid.
         self._skip_budget(max(min(self.budget_s, self.now_s), RUSH_S))
-        self._is_proven = self._was_long_off = self._is_denied = False
+        self._is_proven, self._is_denied, self._awaits_word = False, False, not best.is_fixed
         self._is_fixed, self._objections = best.is_fixed, objections.Objections(self._own, self.tolerance_s)
         self._slew.leads.clear()
         self._save()
@@ -248,8 +257,8 @@ class Timekeeper:
     def refill(self, budget: Budget) -> None:
         if self._budget_skip_s is not None:
             budget.refill(self.budget_s - self._budget_skip_s)
-            budget.skip_to(self.budget_s)
-            self._budget_skip_s = None
+            budget.skip_to(self.budget_s, self._took_false_start)
+            self._budget_skip_s, self._took_false_start = None, False
         budget.refill(self.budget_s)
 
     def call(self) -> bytes:
@@ -305,6 +314,8 @@ class Timekeeper:
         self._is_fixed, self._is_denied = abs(lead_s) <= self.tolerance_s, abs(lead_s) > self._far_s(fix.sky_s)
         if self._is_denied:
             self._objections.raise_own(self._origin_s + lead_s, self._round)
+        elif self._is_fixed and not self._is_proven:
+            self._learn_the_hour({PROVEN})
 
     def _hear_objections(self, message: wire.Message) -> None:
         if self._is_fresh(message) and not self._is_fixed:

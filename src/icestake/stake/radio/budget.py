@@ -94,14 +94,19 @@ class Budget:
         """Makes bytes that were set aside available."""
         self.aside -= count
 
-    def skip_to(self, now_s: float) -> None:
+    def skip_to(self, now_s: float, was_false_start: bool = False) -> None:
         """Goes on from a time that may not be the survey's, with no refill for the difference.
 
         The bucket then never holds the lead, since the repayment that makes that safe may be skipped too.
+        After a false start, an earlier life has had the head start. This one gives it back before it sends any more.
         """
-        owed = 0.0
-        if now_s < min(self._refilled_s, WINDOW_S):  # it has had the flat rate where it should have been repaying
-            owed = self._peak * min((self._refilled_s - self._since_s) / (WINDOW_S - RUSH_S), 1.0)
+        owed, lived_s = 0.0, self._refilled_s - self._since_s
+        was_false_start &= lived_s < WINDOW_S
+        if was_false_start or now_s < min(self._refilled_s, WINDOW_S):  # it should have been repaying
+            owed = self._peak * min(lived_s / (WINDOW_S - RUSH_S), 1.0)
+        if was_false_start:
+            owed += self._lead(self._refilled_s) - self._lead(self._since_s)
+            self._level, owed, self.aside = max(self._level - owed, 0.0), max(owed - self._level, 0.0), 0
         self._level, self._most = min(self._level, self.depth), self.depth
         self._refilled, self._refilled_s = self._refill_by(now_s) + owed, max(now_s, 0.0)
         self._since_s = self._refilled_s
