@@ -1,6 +1,7 @@
 """Hosts in the seeded simulation. `python -m benchmarks.cluster --hosts N --seeds SEED --history` replays a failure."""
 
 import math
+from itertools import islice
 
 import pytest
 
@@ -19,9 +20,14 @@ from icestake.storage.retirements import replaced_in_company
 @pytest.mark.parametrize(("hosts", "storms"), [(3, 4), (4, 4), (5, 4), (7, 4), (12, 4), (50, 1)])
 @pytest.mark.parametrize("seed", [1, 2])
 def test_hosts_keep_their_promises_through_storms_of_faults(seed, hosts, storms):
-    outcome = simulate(seed, hosts, storms)
-    assert not outcome.broken
-    assert outcome.faults.total() > hosts and outcome.readings > 50 and outcome.keys > 10
+    """Faults are drawn at random. If they are no more than the hosts, a history with one more storm is judged too."""
+    outcomes = [simulate(seed, hosts, storms)]
+    if outcomes[0].faults.total() <= hosts:
+        outcomes.append(simulate(seed, hosts, storms + 1))
+    for outcome in outcomes:
+        assert not outcome.broken
+        assert outcome.readings > 50 and outcome.keys > 10
+    assert outcomes[-1].faults.total() > hosts
 
 
 def test_a_seed_replays_its_history():
@@ -39,9 +45,11 @@ def test_a_seed_replays_its_history():
     ],
 )
 def test_the_simulation_finds_a_planted_bug(monkeypatch, part, name, bug, symptom):
+    """In one history of five, or more."""
     monkeypatch.setattr(part, name, bug)
-    broken = next(filter(None, (simulate(seed, 6, 2).broken for seed in range(5))))
-    assert any(words in broken for words in symptom.split("|"))
+    breaches = (simulate(seed, 6, 2).broken for seed in range(30))
+    shown = (broken for broken in breaches if any(words in broken for words in symptom.split("|")))
+    assert len(list(islice(shown, 6))) == 6
 
 
 def finish(world, verb, hosts, asked=0, are_off=False):

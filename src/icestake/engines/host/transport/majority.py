@@ -1,6 +1,6 @@
 """Whether this host is in touch with most of the machines, so that hosts which were ousted together grant no key.
 
-Each host keeps the age of its newest word of every other, and gossips that table to one host at a time, as in van
+Each host keeps the age of its newest word of every other, and asks one host at a time for its table, as in van
 Renesse, Minsky and Hayden, "A gossip-style failure detection service" (1998). Word passes only between hosts with the
 same roster. A host is in touch while its word of most machines is younger than the lease. No clocks are compared.
 """
@@ -22,7 +22,7 @@ _CASTING_VOTE = 1e-9  # far above rounding errors, and below any host's vote
 _HALF = (1 + _CASTING_VOTE) / 2
 _AGE_UNIT_S = 0.1
 _OLDEST, _NEVER = 254, 255  # in those units
-_HEAD = struct.Struct("<H?")  # the first host of the ages that follow, and whether the sender wants a table back
+_HEAD = struct.Struct("<qdH")  # the life and the clock of the host that asks, and the first host of the ages
 _AGES_A_PACKET = BODY_BYTES - _HEAD.size
 
 
@@ -76,7 +76,7 @@ class Majority:
         self._follow_roster()
         if (now_s := self._network.clock()) >= self._due_s and self._others:
             self._due_s = now_s + _GOSSIP_EVERY_S
-            self._tell(self._random.choice(self._others), wants_answer=not self.is_held())
+            self._network.send(self._random.choice(self._others), Kind.GOSSIP, _HEAD.pack(self._network.life, now_s, 0))
             if (roster := self._network.roster).agreed != roster.changes and np.isfinite(
                 self._seen_s[self._others]
             ).all():
@@ -99,20 +99,20 @@ class Majority:
         self._begun_s = network.clock()
         self._word_s = self._counted_s = -math.inf
 
-    def _tell(self, host: int, wants_answer: bool) -> None:
+    def _tell(self, host: int, life: int, asked_s: float) -> None:
         now_s = self._seen_s[self._network.index] = self._network.clock()
         units = np.minimum(np.floor((now_s - self._seen_s) / _AGE_UNIT_S) + 1, _OLDEST)  # so each hop ages the word
         ages = np.where(np.isfinite(self._seen_s), units, _NEVER).astype(np.uint8).tobytes()
         for first in range(0, len(ages), _AGES_A_PACKET):
-            head = _HEAD.pack(first, wants_answer and not first)
+            head = _HEAD.pack(life, asked_s, first)
             self._network.send(host, Kind.GOSSIP, head + ages[first : first + _AGES_A_PACKET])
 
     def _heard(self, host: int, body: bytes) -> None:
-        """The packet may have lain in the socket while this host was frozen."""
+        """A packet without ages is a question. An answer counts from its question, however long either took."""
         self._follow_roster()
-        first, wants_answer = _HEAD.unpack_from(body)
-        ages = np.frombuffer(body, np.uint8, offset=_HEAD.size)
-        known_s = self._seen_s[first : first + len(ages)]
-        np.maximum(known_s, self._network.drained_s - ages * _AGE_UNIT_S, out=known_s, where=ages != _NEVER)
-        if wants_answer:
-            self._tell(host, wants_answer=False)
+        life, asked_s, first = _HEAD.unpack_from(body)
+        if not len(ages := np.frombuffer(body, np.uint8, offset=_HEAD.size)):
+            self._tell(host, life, asked_s)
+        elif life == self._network.life:
+            known_s = self._seen_s[first : first + len(ages)]
+            np.maximum(known_s, asked_s - ages * _AGE_UNIT_S, out=known_s, where=ages != _NEVER)

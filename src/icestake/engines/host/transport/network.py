@@ -33,7 +33,7 @@ log = logging.getLogger(__name__)
 
 _READS_AT_ONCE = 512  # so that a flood cannot hold up the clock
 _LOOK_UP_EVERY_S = 5.0
-_NAME_WAIT_S, _MOST_WAITING = 0.25, 2048  # packets wait for a look-up; any longer, and gossip would pass for fresh
+_NAME_WAIT_S, _MOST_WAITING = 0.25, 2048  # packets wait for a look-up; any longer, and they would pass for fresh
 _RESOLVERS = 4  # lasting threads, since starting one waits until it gets a core
 _IP_UDP_BYTES = 28
 # These may come from any host, and earn no beats.
