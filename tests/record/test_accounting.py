@@ -8,10 +8,12 @@ import pytest
 
 from icestake.record.gathering import gather
 from icestake.record.writer import RecordWriter
+from icestake.stake.ledger.disk import Changes, Entry
 from icestake.stake.ports import Reading, address
 from icestake.storage.ack_log import Ack, Sign, encode, log_files, name_of, sign
 from icestake.storage.lives import Evidence, LoggedLife, Trace, lost_together
 from icestake.storage.releases import Releases, save_releases
+from icestake.storage.sqlite import SqliteDisk, disk_path
 from icestake.world.run_folder import start_run
 from tests.engines.host.support import line
 from tests.engines.test_lost_together import keys, listed
@@ -178,3 +180,18 @@ def test_backups_do_not_hide_what_a_host_and_its_keeper_acknowledged_after_them(
 def test_hosts_that_are_lost_and_back_before_the_start_have_lost_nothing(back_s, doubted):
     lives = {(host, 2): LoggedLife(9, back_s, 600.0, 9, is_home=True, machine=host) for host in (0, 1)}
     assert lost_together(Evidence(lives, {(host, 1): Trace(-600.0) for host in (0, 1)}, {}, 600.0)) == doubted
+
+
+@pytest.mark.parametrize("is_whole", [True, False])
+def test_a_backup_revives_no_submission_that_was_only_on_offer_unless_it_may_have_been_confirmed(hosts, is_whole):
+    backup, ends = hosts.back_up(0), (address("s0"), address("s1"))
+    hosts.run(ALL)
+    marks = {"refused": True, "0 at 120": True, "confirmed": False, "at both ends": True}
+    entries = [Entry(ends[1], Reading(*ends, 60, 40.0, key), mark) for key, mark in marks.items()]
+    for stake, changes in ("s0", Changes(enter=entries)), ("s1", Changes(add=[entries[-1].reading])):
+        (disk := SqliteDisk(disk_path(backup / "disks", stake))).commit(changes)
+        disk.close()
+    found = gather([backup, *(backup.with_name(f"run{host}") for host in ALL if is_whole)])
+    assert bool(found.doubts) != is_whole
+    assert marks.keys() - listed(found) == ({"refused"} if is_whole else set())
+    assert any("'refused'" in note for note in found.notes) == is_whole

@@ -16,6 +16,7 @@ from icestake.record.accounting import ACKS, traces_in, unaccounted
 from icestake.record.folders import refuse_other_runs
 from icestake.record.machines import current_folders, read_machines
 from icestake.record.namesakes import keys_granted_twice, name_apart
+from icestake.record.offers import open_offers
 from icestake.record.reader import Record
 from icestake.record.tables import SCHEMAS
 from icestake.record.whole import open_record
@@ -25,6 +26,8 @@ from icestake.storage.holdings import not_in, read_holdings
 from icestake.storage.releases import Name, Span, load_releases
 from icestake.world.run_folder import RUN_FILE, load_run_scenario
 from icestake.world.scenario import Scenario
+
+_MOST_NAMED = 20
 
 
 class Gathered(NamedTuple):
@@ -79,6 +82,10 @@ def gather(runs: Sequence[Path]) -> Gathered:
         notes.append(f"{wiped:,} acknowledged readings are in no row, since the scenario's faults wiped both ends.")
     if lost := _count(unheld.filter(~is_wiped)):
         doubts.append(f"{lost:,} acknowledged readings are on no disk that was read")
+    if not doubts and len(offers := open_offers(on_disks, [acks, collected], holdings.found)):
+        on_disks = not_in(on_disks, offers)
+        keys = ", ".join(map(repr, offers["reading"][:_MOST_NAMED].to_pylist())) + ", ..." * (len(offers) > _MOST_NAMED)
+        notes.append(f"{len(offers):,} submissions that only one end had, and nobody confirmed, are left out: {keys}.")
     for key in keys_granted_twice([on_disks, collected, logged]):
         notes.append(f"The key {key!r} names more than one reading, as when all machines that knew it were lost.")
     (on_disks, collected, logged), renamed = name_apart(
