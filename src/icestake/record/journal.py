@@ -15,6 +15,7 @@ import zlib
 from array import array
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
+from functools import partial
 from itertools import accumulate, pairwise
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -78,9 +79,8 @@ class Journal:
             self._dirty = True
         if sync and self._dirty:
             self._attempt(self._sync)
-            if not self._named:
-                sync_folder(self.path.parent)
-                sync_folder(self.path.parent.parent)
+            for folder in () if self._named else self.path.parents[:2]:
+                self._attempt(partial(sync_folder, folder))
             self._named, self._dirty, self._synced = True, False, self.size
             with suppress(OSError):  # it needs no sync of its own, and only serves to name damage
                 os.pwrite(self._file.fileno(), _SYNCED.pack(self.size, self.size), len(MAGIC) + 1)

@@ -110,3 +110,18 @@ def test_a_start_waits_for_room(tmp_path, monkeypatch):
     health.Health(share)
     with closing(Loop()) as loop, closing(server.ControlServer(share, loop, None, SimpleNamespace(), tmp_path, print)):
         assert (tmp_path / "control.json").exists() and (tmp_path / "hosts" / "0.stakes.json").exists()
+
+
+def test_a_new_journal_waits_for_room_to_sync_its_folders(tmp_path, monkeypatch):
+    tries = []
+
+    def sync_folder(folder):
+        tries.append(folder)
+        if tries.count(folder) < 2:
+            raise OSError(errno.ENOSPC, "full")
+
+    monkeypatch.setattr("icestake.record.journal.sync_folder", sync_folder)
+    with Recorder(tmp_path, "host0", 1) as recorder:
+        recorder.ack(60.0, "a", "tape", "a", "b", 40.0)
+        recorder.commit()
+    assert tries == [tmp_path / "journal"] * 2 + [tmp_path] * 2
