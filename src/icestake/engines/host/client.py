@@ -36,6 +36,10 @@ _REPEAT_S = (0.02, 0.5)  # the first and the longest pause between requests
 Message = dict[str, Any]
 
 
+class _EndedError(UserError):
+    """No host will answer for this folder again."""
+
+
 def ask(run: Path | str, stake: str, timeout_s: float | None = None) -> Message:
     """The newest estimate of a running stake, from its own process, with the columns of `estimates/`."""
     answer = _call(Path(run), {"verb": "ask", "stake": stake}, timeout_s, ASK_PATIENCE, "no estimate")
@@ -48,11 +52,12 @@ def submit(run: Path | str, stake: str, peer: str, range_m: float, key: str, tim
     Raises `LaterError` if time runs out, and `CollectFirstError` if either stake takes no more before a collection.
     """
     request = {"verb": "submit", "stake": stake, "peer": peer, "range_m": range_m, "key": checked(key)}
-    if ((run := Path(run)) / "run.json").exists() and not _may_return(run):
+    try:
+        _call(Path(run), request, timeout_s, SUBMIT_PATIENCE, f"reading {key!r} is not acknowledged")
+    except _EndedError as ended:
         from icestake.engines.host.ended import answer_from_record  # loads Arrow, which other calls do not need
 
-        return answer_from_record(run, stake, peer, range_m, key, _not_running(run))
-    _call(run, request, timeout_s, SUBMIT_PATIENCE, f"reading {key!r} is not acknowledged")
+        answer_from_record(Path(run), stake, peer, range_m, key, str(ended))
 
 
 def collect(run: Path | str, timeout_s: float | None = None) -> Message:
@@ -105,7 +110,7 @@ def _call(run: Path, request: Message, timeout_s: float | None, patience: tuple[
             and time.monotonic() < until_s
         ):
             time.sleep(_REPEAT_S[0])
-        raise (unsettled if _may_return(run) else UserError)(_not_running(run))
+        raise _absence(run, unsettled)(_not_running(run))
     host, call = f"\0{control['socket']}".encode(), os.urandom(8).hex()
     datagram = json.dumps(request | {"token": control["token"], "call": call}).encode()
     if len(datagram) > DATAGRAM_BYTES:
@@ -131,9 +136,7 @@ def _call(run: Path, request: Message, timeout_s: float | None, patience: tuple[
                     continue
                 text, sender = end.recvfrom(REPLY_BYTES)
             except ConnectionError:
-                raise (unsettled if was_sent or _may_return(run) else UserError)(
-                    f"{miss}: {_not_running(run)}"
-                ) from None
+                raise (unsettled if was_sent else _absence(run, unsettled))(f"{miss}: {_not_running(run)}") from None
             if sender != host and call.encode() not in text:  # any program can send to this socket
                 continue
             if "done" in (reply := json.loads(text)):
@@ -158,6 +161,10 @@ def _read_control(run: Path) -> Message | None:
     if control["version"] != VERSION:
         raise UserError(f"{run} is run by another version of icestake; use that one")
     return control
+
+
+def _absence(run: Path, unsettled: type[UserError]) -> type[UserError]:
+    return unsettled if _may_return(run) else _EndedError if (run / "run.json").exists() else UserError
 
 
 def _may_return(run: Path) -> bool:

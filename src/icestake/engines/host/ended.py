@@ -12,6 +12,8 @@ from icestake.record.reader import Record
 from icestake.storage.holdings import not_in, read_holdings
 from icestake.world.run_folder import load_run_scenario, read_run
 
+_ROUNDING_S = 1e-3
+
 
 def answer_from_record(run: Path, stake: str, peer: str, range_m: float, key: str, ended: str) -> None:
     """Returns if the reading is confirmed. One of several hosts' folders cannot show how many machines have it."""
@@ -34,9 +36,10 @@ def answer_from_record(run: Path, stake: str, peer: str, range_m: float, key: st
             f"{ended}. An earlier try has stored {key!r}, but cannot be confirmed; see `icestake readings`"
         )
     is_taken = any(len(named(rows)) for rows in chain([holdings.table], Record(run).batches("acks")))
-    ends = {stake, peer}
-    has_both_disks = ends <= set(holdings.stakes) - set(holdings.from_backup) and _was_always_refilled(run)
-    if is_lone or is_taken or has_both_disks or not ends <= set(load_run_scenario(run).stakes.ids):
+    ends, scenario = {stake, peer}, load_run_scenario(run)
+    has_both_disks = ends <= set(holdings.stakes) - set(holdings.from_backup)
+    is_shown = has_both_disks and _had_whole_disks_to_the_end(run, scenario.rounds * scenario.round_s - _ROUNDING_S)
+    if is_lone or is_taken or is_shown or not ends <= set(scenario.stakes.ids):
         raise UserError(ended)
     raise LaterError(
         f"{ended}. It takes no more readings, but an earlier try may have stored {key!r} on other hosts; "
@@ -44,8 +47,10 @@ def answer_from_record(run: Path, stake: str, peer: str, range_m: float, key: st
     )
 
 
-def _was_always_refilled(run: Path) -> bool:
-    """The newest report is not enough, since a life that begins after the end waits for no readings."""
+def _had_whole_disks_to_the_end(run: Path, end_s: float) -> bool:
+    """A life that begins after the end waits for no readings, and may be on a backup. So it shows nothing."""
     with noted_in([]):
-        return not any(report.get("lacks_readings") for report in reports_in(run))
+        reports = reports_in(run)
+        ran_to_end = any((each.get("first_s") or 0.0) < end_s <= (each.get("last_s") or 0.0) for each in reports)
+        return ran_to_end and not any(each.get("lacks_readings") for each in reports)
     return False
