@@ -34,6 +34,7 @@ from icestake.stake.hazard_map.vicinity import (
     gaps_in,
     reminders_in,
     suspicion,
+    suspicions_in,
     tag_in,
 )
 from icestake.stake.ledger.disk import Changes, Disk, DiskError, peer_of
@@ -149,8 +150,8 @@ class CrackWatch:
                     self._told_m[address] = closed * self._model.range_unit_m
                 self.due_s = now_s
         self.suspicions.hear(now_s, body)
-        if agreed := self._agreed(now_s):
-            self._told_m, self.due_s = self._told_m | agreed, now_s
+        if self._vicinity.tag in suspicions_in(body):
+            self._told_m, self.due_s = self._told_m | self._agreed(now_s), now_s
 
     def _agreed(self, now_s: float) -> dict[int, float]:
         """The suspected links whose far ends suspect them too, each with its range before."""
@@ -197,19 +198,22 @@ class CrackWatch:
         for address in sorted(before | standing.keys()):
             self._alarms.set(address, "opening", address in self._closed_m)
         self._save()
-        self.slipped = self._slipped(offsets) if self._closed_m or now_s < self._warned_s else set()
+        is_warned = bool(self._closed_m) or now_s < self._warned_s
+        accuses, tag = self.suspicions.accuses, self._vicinity.tag
+        doubted = {each for each in offsets if is_warned or accuses(now_s, each & TAG, tag)}
+        self.slipped = doubted and doubted & self._slipped()
         self.slipped |= self._parted - self._closed_m.keys()
         self.due_s = now_s if now_s < self._voting_s else self._look_s
         return bool(self._suspected.keys() - suspected - self._closed_m.keys())
 
-    def _slipped(self, offsets: dict[int, complex]) -> set[int]:
+    def _slipped(self) -> set[int]:
         """The links that have slowly grown or shrunk far more than most. A crack's far parts are named hours later."""
         steady = ((address, each) for address, each in self._histories.items() if not each.steps)
         changes_m = {address: abs(each.link.slant_m - each.first_m) for address, each in steady}
         if not (changes_m := {address: each for address, each in changes_m.items() if each < math.inf}):
             return set()
         least_m = max(2 * self._closed_within_m, median_low(changes_m.values()) / RIGID_SHARE)
-        return {each for each in changes_m.keys() & offsets.keys() if changes_m[each] > least_m}
+        return {each for each, change_m in changes_m.items() if change_m > least_m}
 
     def _wide_apart(self, offsets: dict[int, complex]) -> set[int]:
         """The links across a crack that is too slow for an alarm, and has become wide all the same."""

@@ -288,12 +288,12 @@ class Mapper:
         if kinds & HAZARDS.keys():
             self._rest.stir(self._own.edition, has_hazard=True)
         if "opening" in kinds:
-            self._owe_gaps(now_s)
+            self._owe_gaps(now_s, 0.5)
         if "cut" in kinds:
             self._lookout.take_back_cut_words(now_s, self._marked)
 
-    def _owe_gaps(self, now_s: float) -> None:
-        self._retells, self._retell_s = RETELLS, min(self._retell_s, now_s + RETELL_ROUNDS * self._round_s)
+    def _owe_gaps(self, now_s: float, rounds: float = RETELL_ROUNDS) -> None:
+        self._retells, self._retell_s = RETELLS, min(self._retell_s, now_s + rounds * self._round_s)
         self._due_s = min(self._due_s, self._retell_s)
 
     def _retell(self, now_s: float) -> None:

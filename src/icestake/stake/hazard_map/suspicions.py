@@ -32,6 +32,10 @@ class Suspicions:
             del self._words[far, near]
         return is_agreed
 
+    def accuses(self, now_s: float, far: int, near: int) -> bool:
+        """Whether `far` suspects its link to `near`, which may have too few others to judge by."""
+        return self._agrees(now_s, near, far, 1)
+
     def mutual(self, now_s: float) -> set[tuple[int, int]]:
         """The links between neighbours on which both ends agree, and have raised no alarm."""
         return {
