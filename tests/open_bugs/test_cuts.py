@@ -28,14 +28,13 @@ def test_a_handheld_is_safe_from_an_outage_that_began_just_before_it_came(tmp_pa
     assert handhelds["safe"]
 
 
-def test_a_stake_on_batteries_that_is_heard_but_cannot_be_ranged_is_cut_within_30_rounds(tmp_path, request):
+def test_a_stake_on_batteries_that_is_heard_but_cannot_be_ranged_is_cut_within_30_rounds(tmp_path):
     is_cut = []
     for seed in range(1, 5):
         plot = Plot(5, 4, lambda z: 0.5 + 0 * z, seed=seed)
         fault = plot.fault("ranging_outage", 150, None, plot.select([9]))
         report = judged(plot.scenario(tmp_path, 180, fault=[fault], **ON_BATTERIES), tmp_path / str(seed))
         is_cut.append(any("s9" in (row["stake"], row["about"]) for row in cuts(report)))
-    expect_failure(request, "a link is called cut only after 6 to 16 rangings have failed")
     assert all(is_cut)
 
 
@@ -45,16 +44,15 @@ def test_a_calm_survey_on_batteries_raises_no_cut(tmp_path):
     assert not cuts(report)
 
 
-def test_a_link_whose_exchanges_collide_at_three_appointments_is_not_cut(request):
+def test_a_link_whose_exchanges_collide_at_three_appointments_is_not_cut():
     peers = [SimpleNamespace(address=each, link=SimpleNamespace(at=lambda _: 30, t_s=0)) for each in range(4)]
     alarms = Alarms()
     links = UnrangedLinks(SimpleNamespace(peers=dict(enumerate(peers)), absent_s=2400), alarms, MODEL, set)
     for now_s in (180, 360, 540):
         for peer in peers:
-            peer.heard_s, peer.arrived_s, peer.awaited_s = now_s, now_s, 0
+            peer.heard_s, peer.arrived_s, peer.awaited_s, peer.pulsed_s = now_s, now_s, 0, 0
         links.review(now_s, peers[:1] * links.tries_wanted(0, is_silent=True), [])
         links.review(now_s + 60, peers[1:], peers[1:])
-    expect_failure(request, "the tries of one appointment share a collision, but count as if each were lost alone")
     assert not alarms.standing
 
 

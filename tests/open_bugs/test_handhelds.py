@@ -21,5 +21,6 @@ def test_moved_stakes_on_batteries_whose_frames_collide_are_off_the_map_as_soon(
     runs = [run(tmp_path / str(seed), faults, 130, seed=seed, **ON_BATTERIES) for seed in range(11, 14)]
     judged = [check_runs(each, central=False).handhelds for each in runs]
     assert any(each["stake_rounds"] for each in judged)
-    expect_failure(request, "their appointments have no room for a range in every round")
+    assert max(each["unsafe"] for each in judged) <= 6
+    expect_failure(request, "each range waits for an appointment, and its bar for the next wake")
     assert max(each["unsafe"] for each in judged) <= 3

@@ -9,6 +9,7 @@ import shapely
 from icestake.field.survey import Survey
 from icestake.record.alarms import standing_alarms
 from icestake.record.reader import Record
+from icestake.stake.core.alarms import Alarms
 from icestake.stake.hazard_map.unranged import UnrangedLinks
 from tests.stake.hazard_map.test_cracks import EAST, HOUR_S, LINE, Glacier, move
 from tests.stake.net import MODEL
@@ -44,7 +45,7 @@ def test_a_lone_link_is_cut_only_if_it_is_heard_after_six_failures(heard_after, 
     """A link may lose a few exchanges by chance, carry one more frame, and then die."""
     peers = [SimpleNamespace(address=each, link=SimpleNamespace(at=lambda _: 30, t_s=0)) for each in range(4)]
     for peer in peers:
-        peer.heard_s = peer.arrived_s = peer.asked_s = peer.awaited_s = 0
+        peer.heard_s = peer.arrived_s = peer.asked_s = peer.awaited_s = peer.pulsed_s = 0
     neighbours, alarms = SimpleNamespace(peers=dict(enumerate(peers)), absent_s=HOUR_S), Mock()
     links = UnrangedLinks(neighbours, alarms, MODEL, set)
     for tries in range(1, 17):
@@ -59,3 +60,34 @@ def test_a_handheld_does_not_show_a_gap_that_opens_while_all_ranging_is_out(tmp_
     glacier = Glacier(tmp_path, 2.7, [outage, move([3, 0])], columns=6)
     assert glacier.clear(1, 2)[-1].intersection(LINE).length > 100
     assert not any(clear.intersection(LINE).length for clear in glacier.clear(2.5))
+
+
+def test_a_cut_stands_when_a_new_stake_takes_its_far_ends_place_as_a_peer():
+    peers = [SimpleNamespace(address=each, link=SimpleNamespace(at=lambda _: 30, t_s=0)) for each in range(4)]
+    neighbours, alarms = SimpleNamespace(peers=dict(enumerate(peers)), absent_s=HOUR_S), Alarms()
+    links = UnrangedLinks(neighbours, alarms, MODEL, set)
+    for now_s in range(60, 1200, 60):
+        for peer in peers:
+            peer.heard_s = peer.arrived_s = peer.asked_s = now_s
+            peer.awaited_s = peer.pulsed_s = 0
+        links.review(now_s, peers, peers[1:])
+    del neighbours.peers[0]
+    for now_s in (1200, 3 * HOUR_S):
+        links.review(now_s, [], [])
+    assert alarms.standing == {(0, "cut")}
+
+
+def test_links_that_failed_while_their_far_ends_were_silent_are_tried_again_before_their_ground_is_doubted():
+    peers = [SimpleNamespace(address=each, link=SimpleNamespace(at=lambda _: 30, t_s=0)) for each in range(4)]
+    for peer in peers:
+        peer.heard_s = peer.arrived_s = peer.asked_s = peer.awaited_s = peer.pulsed_s = 0
+    links = UnrangedLinks(SimpleNamespace(peers=dict(enumerate(peers)), absent_s=HOUR_S), Alarms(), MODEL, set)
+    for now_s in range(60, 420, 60):
+        links.review(now_s, peers, [])
+    for peer in peers:
+        peer.heard_s = peer.arrived_s = 590
+    links.review(600, [], [])
+    assert not links.failing() and links.to_probe == peers
+    for now_s in (660, 720, 780):
+        links.review(now_s, peers, [])
+    assert links.failing() == peers

@@ -11,7 +11,7 @@ from icestake.record.alarms import standing_alarms
 from icestake.record.reader import Record
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.gnss.beacons import Beacons
-from icestake.stake.integrity.failure_detector import JUST_MISSED, RECORD, FailureDetector
+from icestake.stake.integrity.failure_detector import HEARD, JUST_MISSED, RECORD, FailureDetector
 from icestake.stake.model import model_of
 from icestake.stake.ports import DataSheet, address
 from icestake.stake.radio import wire
@@ -211,3 +211,26 @@ def test_a_crowd_whose_frames_collide_needs_more_silent_links_for_a_quick_cut(co
         )
         outbox.take(outbox.waiting()[0], 200)
     assert ((gone, "cut") in alarms.standing) == is_cut
+
+
+@pytest.mark.parametrize(("teller", "stands"), [(3, False), (4, True)])
+def test_in_a_crowd_only_a_stake_that_was_there_before_can_end_a_cut(teller, stands):
+    neighbours, alarms, (gone, witness, planted) = Neighbours(1, 0, MODEL), Alarms(), (2, 3, 4)
+    neighbours.crowded, link = True, SimpleNamespace(t_s=0.0)
+    beacons = Beacons(1, outbox := Outbox(), MODEL)
+    failure_detector = FailureDetector(neighbours, beacons, outbox, alarms, MemoryDisk("s0"), MODEL, 0.0)
+
+    def hear(rounds, bodies):
+        for number in rounds:
+            neighbours.round = outbox.round = number
+            for peer in bodies.keys() - neighbours.peers.keys():
+                neighbours.peers[peer] = SimpleNamespace(address=peer, slot=0, heard_s=0.0, flat_m=40.0, link=link)
+            messages = [wire.Message(a, 0, 0.0, 0, body, serial=number % wire.SERIALS) for a, body in bodies.items()]
+            failure_detector.look(number * ROUND_S, messages)
+            outbox.take(outbox.waiting()[0], 200)
+        return (gone, "cut") in alarms.standing
+
+    hear(range(1, 20), {gone: b"", witness: b""})
+    assert hear(range(20, 100), {witness: wire.section(wire.MISSING, RECORD.pack(gone, 1))})
+    heard = {witness: b"", planted: b""} | {teller: wire.section(wire.MISSING, RECORD.pack(gone, HEARD))}
+    assert hear(range(100, 110), heard) == stands

@@ -109,16 +109,31 @@ class Lease(Listener):
         self._most_frames = min(int(paid), _MOST_FRAMES)
         fitting = AIR_SHARE * self.period_s * radio.bandwidth_bps / (8 * self.pulse_bytes)
         self._largest_crowd = fitting if radio.collisions else math.inf
-        self._collides, self._has_appointments = radio.collisions, model.sheet.power is not None
-        self._spoke_s = self._pulsed_s = self._busy_s = self._reviewed_until_s = -math.inf
+        self._spoke_s = self._busy_s = self._reviewed_until_s = -math.inf
         self._answering_s = ANSWERING_ROUNDS[model.sheet.power is not None] * model.round_s
         self._peak_rounds = 0
-        self._can_promise = True
+        self.can_promise = True
         self._kept_frames, self._kept_until_s = 0, -math.inf  # it sends so many until then, whatever it promises
         self.frames = 0  # that it promises for each round. With none, it promises one for each period
         self.doubts = OwedDoubts()
         self.is_urgent = False  # its next pulse
         self.asks_check = False  # of its neighbours' links
+        self._owes_answer = False  # to a neighbour that has asked for one
+
+    @property
+    def must_pulse(self) -> bool:
+        """With no handheld near."""
+        return self.asks_check or self._owes_answer
+
+    def hear(self, now_s: float, arrived_s: float, body: bytes) -> list[Doubt]:
+        """Whoever asks for a check needs to know which of the links that fail still carry frames."""
+        if len(body) >= PULSE.size:
+            tag, rounds = divmod(PULSE.unpack_from(body)[0], 256)
+            self._owes_answer |= rounds >= CHECK_LINKS and not self._neighbours.listens
+            for address, peer in self._neighbours.peers.items():
+                if address & TAG == tag:
+                    peer.pulsed_s = min(arrived_s, now_s)
+        return super().hear(now_s, arrived_s, body)
 
     def review(self, now_s: float, known: dict[int, Known], oldest_edition: int, is_calm: bool) -> None:
         """Sets its promise. Only a stake that `is_calm` has the bytes for more than a frame in each period."""
@@ -132,9 +147,9 @@ class Lease(Listener):
         is_more = is_calm and needed * self.period_s > self._round_s
         count = int(min(math.ceil(needed), self._most_frames, room)) * is_more
         can_promise = room == math.inf or not self._neighbours.crowded or (is_calm and room >= 1)
-        if was_held and (count < self.frames or can_promise < self._can_promise):
+        if was_held and (count < self.frames or can_promise < self.can_promise):
             self._keep_sending(now_s, self.frames)
-        self.frames, self._can_promise = count, can_promise
+        self.frames, self.can_promise = count, can_promise
         if not was_held and rounds > ASKING_ROUNDS + ANSWER_ROUNDS:  # beyond that, leases come and go
             self._call_the_roll(now_s, known, oldest_edition)
         elif not was_held:
@@ -143,8 +158,7 @@ class Lease(Listener):
 
     def wants_ranges(self, now_s: float) -> bool:
         """Whether budget and air can spare an exchange in each round, so that a move or a gap shows at once too."""
-        is_jammed = self._collides and (self._neighbours.crowded or self._has_appointments)
-        return self.is_held(now_s) and now_s > self._busy_s + 1.5 * self._round_s and not is_jammed
+        return self.is_held(now_s) and now_s > self._busy_s + 1.5 * self._round_s and self.can_promise
 
     def _keep_sending(self, now_s: float, count: int) -> None:
         self._kept_frames, self._kept_until_s = max(count, 1), now_s + ANSWER_ROUNDS * self._round_s
@@ -152,7 +166,7 @@ class Lease(Listener):
     def _call_the_roll(self, now_s: float, known: dict[int, Known], oldest_edition: int) -> None:
         """Its peers, and the stakes whose words stand, may have fallen silent before the lease began."""
         self._keep_sending(now_s, 1)
-        if not self._can_promise:
+        if not self.can_promise:
             return
         self.is_urgent = True
         self.silence.keep(lambda _, heard_s: heard_s > now_s - ANSWER_ROUNDS * self.period_s)
@@ -173,19 +187,19 @@ class Lease(Listener):
     def pass_on(self, doubt: Doubt, is_late: bool) -> None:
         """News of a lapse `is_late` already. Any other waits for a wake, unless it is due soon."""
         self.doubts.add(doubt)
-        self.is_urgent |= (is_late or self.frames > 0) and self._can_promise
+        self.is_urgent |= (is_late or self.frames > 0) and self.can_promise
 
     def owed(self, now_s: float, spoken: int) -> int:
         """The pulses that are due in a wake with so many other frames. A crowd does not open those of all."""
         spoken *= not self._neighbours.crowded
         if spoken:
             self._spoke_s = now_s
-        renew_s = self._pulsed_s + max((self._until_s - now_s) / RENEWALS, self.period_s)
+        renew_s = self._neighbours.pulsed_s + max((self._until_s - now_s) / RENEWALS, self.period_s)
         due_s = min(self._spoke_s + self.period_s, renew_s)
         is_due = now_s >= due_s - self._round_s / 2 or self.silence.surprise >= ALARMING
-        promised = max(self.frames - spoken, is_due) * (self._can_promise and self.is_held(now_s))
+        promised = max(self.frames - spoken, is_due) * (self.can_promise and self.is_held(now_s))
         kept = max(self._kept_frames - spoken, 1) * (now_s < self._kept_until_s)
-        return max(promised, kept, self.asks_check or bool(self.doubts))
+        return max(promised, kept, self.must_pulse or bool(self.doubts))
 
     def body(self, now_s: float, room: int, reports: bool = True) -> bytes:
         """Of a pulse. Doubts and then a report follow, cut to the `room` for that body."""
@@ -193,13 +207,13 @@ class Lease(Listener):
         rest = bytes((self.frames * (_MOST_DOUBTS + 1) + len(doubts), *chain(*doubts)))
         if reports and self.is_held(now_s) and self.silence.surprise >= NOTABLE:
             rest += self.silence.report(now_s, room - PULSE.size - len(rest))
-        rounds = self._rounds(now_s) * self._can_promise + CHECK_LINKS * self.asks_check + URGENT * self.is_urgent
+        rounds = self._rounds(now_s) * self.can_promise + CHECK_LINKS * self.asks_check + URGENT * self.is_urgent
         return pulse(self._neighbours.address & TAG, rounds) + rest * (rest != b"\0")
 
     def note_sent(self, now_s: float) -> None:
         """At a wake."""
-        self._spoke_s = self._pulsed_s = now_s
-        self.asks_check = self.is_urgent = False
+        self._spoke_s = self._neighbours.pulsed_s = now_s
+        self.asks_check = self._owes_answer = self.is_urgent = False
 
     def _rounds(self, now_s: float) -> int:
         return int(min(max((self._until_s - now_s) / self._round_s + 0.25, 0), ASKED_ROUNDS))

@@ -114,10 +114,11 @@ class Lookout:
         self._unspoken = LIVE_EDITIONS if is_missed else max(self._unspoken - 1, 0)
 
     def doubt_own_ground(self, now_s: float) -> None:
-        """Such a stake has no word to take back when it becomes unusable."""
+        """Such a stake has no word to take back when it becomes unusable. Nobody would miss one that cannot pulse."""
         own = self._own
-        is_due = self._unspoken and self._doubted < own.edition and own.reach_m > USABLE_REACH_M
-        if is_due and (place := own.shown_at) is not None:
+        is_unwatched = self._sender.has_vouched and not self.lease.can_promise
+        is_due = is_unwatched or (self._unspoken and own.reach_m > USABLE_REACH_M)
+        if is_due and self._doubted < own.edition and (place := own.shown_at) is not None:
             self._doubted = own.edition
             self.bar(now_s, place, min(own.reach_m / self._grid.cell_m, RANGE_CELLS / 2), is_late=True)
 

@@ -109,7 +109,7 @@ class Mapper:
         """When it next needs a wake, unless a frame fits `wake_on`. A resting stake turns its pages at any wake."""
         if not self._is_on:
             return math.inf
-        if self._atlas.owes or self._recants or self._map_budget.is_wanted or self.lease.asks_check:
+        if self._atlas.owes or self._recants or self._map_budget.is_wanted or self.lease.must_pulse:
             return _NEVER
         if not self._rest.is_resting:
             return self._due_s
@@ -158,7 +158,7 @@ class Mapper:
         if ahead_s > 0 and reach_of(estimate) + estimate.grown_m(ahead_s, self._bound_m_per_s) > USABLE_REACH_M:
             self._recant(now_s, self._word_s)
         has_chores = now_s >= self._due_s or self._standing != self._marked
-        is_pulsing = self.lease.is_held(now_s) or self.lease.asks_check or self._map_budget.is_wanted
+        is_pulsing = self.lease.is_held(now_s) or self.lease.must_pulse or self._map_budget.is_wanted
         if not ((has_chores or self._inbox or self._atlas.owes or is_pulsing) and self._is_on):
             return _NOTHING
         self._own.estimate = estimate
@@ -185,7 +185,7 @@ class Mapper:
             self._do_chores(now_s)
         if self._alerts.held or self._alerts.rumour:
             self._due_s = min(self._due_s, self._alerts.due_s)
-        if is_leased or self.lease.asks_check:
+        if is_leased or self.lease.must_pulse:
             self._lookout.pulse(now_s, spoken)
         if self._atlas.owes:
             self._atlas.send_tiles(now_s)

@@ -9,20 +9,24 @@ that has grown while a full log can take no reading of it.
 import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.model import Model
 from icestake.stake.radio.neighbours import THIN_LULL_SHARE, Neighbours, Peer
 
 # journal/crevasses/frames-beyond-ranging.md has the sums behind these.
-SUSPECT_TRIES, COMPANY_TRIES, MOST_TRIES = 3, 6, 16  # of any link; of one among others that fail; of one that is heard
+SUSPECT_TRIES, COMPANY_TRIES, MOST_TRIES = 3, 6, 32  # of any link; of one among others that fail; of one that is heard
 BURST_TRIES = 4  # whenever a cut link is tried again, so that one lost exchange does not keep it cut
 USUAL_TRIES = 2  # at an appointment: a second try takes a fifteenth of the energy of a second wake
 BURST_ROUNDS = 7  # each of those may wait so long for bytes
 PROBING_ROUNDS = 30  # from a link's first failure
 CHANCE = 1e-6  # the most that lost exchanges may explain of an alarm
+SHARED_LOSS = 0.05  # the chance that one collision, or a missed appointment, takes all the tries of a wake
 MOST_OUTAGES = 2  # of one stake's links, so many may begin or end together
 FEWEST_SOUND, SOUND_SHARE = 2, 0.6  # links that must have answered meanwhile, and for each that fails
+CONTROL_SHARE = 0.5  # answers that are wanted for each failure that has no verdict
+CHECKS, CHECK_ROUNDS = 3, 3.5  # it asks its neighbours for a check so often and so far apart, until it has a verdict
 LOSS_EXCHANGES = 16  # the loss is learnt over about so many
 LOSS_SIGMAS = 2.0  # loss may have just set in, so that of the sound links is taken so far above its mean
 IN_RANGE = 0.95  # of the ranging's reach: the ice may have carried a longer link beyond it
@@ -33,16 +37,19 @@ class _Failure:
     peer: Peer
     first_s: float
     handover_s: float  # a frame that arrives so shortly before a wake is read at the next
+    wakes: int = 0
     tries: int = 0
-    excused: int = 0  # those of them that were made while this stake heard nobody
+    tries_since_heard: int = 0
+    excused: int = 0  # tries that were made while this stake heard nobody
     noted_s: float = math.inf  # when the peer had last been heard, as of the last review
     ripe_s: float = math.inf  # when it had failed often enough to be judged
     is_raised: bool = False
+    is_ousted: bool = False  # another stake took its place as a peer while it was heard, which says nothing of the link
     is_singled_out: bool = False  # another link has answered since this one became suspect
 
     @property
     def heard_s(self) -> float:
-        return min(self.peer.heard_s, self.peer.arrived_s + self.handover_s)
+        return max(min(self.peer.heard_s, self.peer.arrived_s + self.handover_s), self.peer.pulsed_s)
 
     @property
     def evidence(self) -> int:
@@ -53,6 +60,12 @@ class _Failure:
         return self.heard_s > self.first_s
 
 
+class _Answer(NamedTuple):
+    address: int
+    t_s: float
+    lost: int  # exchanges before it
+
+
 class UnrangedLinks:
     """Call `review` after each wake's exchanges, and then act on the three public fields."""
 
@@ -60,10 +73,10 @@ class UnrangedLinks:
         """`sought` gives the stakes that nobody is known to hear."""
         self._sought = sought
         self._neighbours, self._alarms, self._model = neighbours, alarms, model
-        self._failures: dict[int, _Failure] = {}  # this and the next are by address
-        self._answers: dict[int, tuple[float, int]] = {}  # while any link fails: when, and after how many failures
+        self._failures: dict[int, _Failure] = {}  # by address
+        self._answers: list[_Answer] = []  # the latest, while any link fails
         self._loss = self._least_loss = max(model.sheet.radio.loss, model.sheet.radio.edge_loss, 0.1)
-        self._warned_s = -1.0
+        self._warned_s, self._checks = -1.0, 0
         self._has_appointments = False  # tries are then rounds apart, so no step waits for another
         self.to_probe: list[Peer] = []  # in the next wake
         self.doubts_own_links = self.doubts_neighbours_links = False
@@ -81,6 +94,8 @@ class UnrangedLinks:
             elif peer.link and peer.link.at(now_s) < IN_RANGE * self._model.sheet.link_range_m:
                 failure = self._failures.setdefault(peer.address, _Failure(peer, now_s, self._model.round_s / 4))
                 failure.peer, failure.tries = peer, failure.tries + 1
+                failure.tries_since_heard += failure.is_heard
+                failure.wakes += peer not in asked[:place]
                 self.doubts_own_links |= failure.tries == SUSPECT_TRIES
                 if failure.tries == COMPANY_TRIES:
                     failure.ripe_s = now_s
@@ -91,21 +106,27 @@ class UnrangedLinks:
         since_s = now_s - PROBING_ROUNDS * self._model.round_s
         fresh = [each for each in self._failures.values() if each.first_s > since_s]
         suspects = [each for each in fresh if each.tries >= SUSPECT_TRIES]
-        sound = self._sound_links(suspects)
+        self._answers = [each for each in self._answers if each.t_s > since_s]
+        answers = self._answers_meanwhile(suspects)
+        sound = {each.address for each in answers} - {each.peer.address for each in suspects}
         is_local = len(sound) >= max(FEWEST_SOUND, SOUND_SHARE * len(suspects))
         has_company = is_local and len(suspects) > 1
-        is_telling = self._has_appointments and any(each.is_heard and each.tries >= COMPANY_TRIES for each in suspects)
+        is_telling = any(each.is_heard and each.tries >= COMPANY_TRIES and not each.is_raised for each in suspects)
         if (has_company or is_telling) and self._warned_s < min(each.first_s for each in suspects):
-            self._warned_s, self.doubts_neighbours_links = now_s, True
+            self._warned_s, self._checks, self.doubts_neighbours_links = now_s, 1, True
+        elif is_telling and self._checks < CHECKS and now_s > self._warned_s + CHECK_ROUNDS * self._model.round_s:
+            self._warned_s, self._checks, self.doubts_neighbours_links = now_s, self._checks + 1, True
         if is_local:
             if any(each.is_singled_out for each in suspects):
-                self._judge([each for each in suspects if each.is_heard], sound)
-            elif suspects:  # all ranging may have ended since those answers
+                self._judge([each for each in suspects if each.is_heard], [each.lost for each in answers])
+            open_tries = sum(each.tries for each in suspects if each.is_heard and not each.is_raised)
+            if len(answers) < CONTROL_SHARE * open_tries or not all(each.is_singled_out for each in suspects):
                 self.to_probe += self._control(suspects)
         for each in fresh:
             may_be_cut = each.is_heard and (is_local or self._has_appointments)
             most = MOST_TRIES if may_be_cut else COMPANY_TRIES if has_company else SUSPECT_TRIES
-            if each.tries < most and not each.is_raised:
+            is_untried = each.is_heard and each.tries_since_heard < SUSPECT_TRIES
+            if (each.tries < most or is_untried) and not each.is_raised:
                 self.to_probe.append(each.peer)
         if self._has_appointments:
             return
@@ -115,7 +136,8 @@ class UnrangedLinks:
 
     def failing(self) -> list[Peer]:
         """Links that are heard, fail more often than the data sheet explains, and have no alarm yet."""
-        heard = [each for each in self._failures.values() if each.tries >= COMPANY_TRIES and each.heard_s > each.ripe_s]
+        ripe = (each for each in self._failures.values() if each.heard_s > each.ripe_s)
+        heard = [each for each in ripe if each.tries_since_heard >= SUSPECT_TRIES]  # a storm may explain the earlier
         is_sure = len(heard) > 1 and self._least_loss ** sum(each.tries for each in heard) <= CHANCE
         return [each.peer for each in heard if is_sure and not each.is_raised]
 
@@ -137,15 +159,18 @@ class UnrangedLinks:
             self._end(address)
         for each in self._failures.values():
             each.is_singled_out |= each.tries >= SUSPECT_TRIES
-        self._answers[address], self._loss = (now_s, lost), kept * (1 - (1 - self._loss) * kept**lost)
+        self._answers.append(_Answer(address, now_s, lost))
+        self._loss = kept * (1 - (1 - self._loss) * kept**lost)
 
     def _forget(self, now_s: float) -> None:
         """An alarm stands until its link is ranged, or is only a dead link to a stake that others hear."""
         neighbours, since_s = self._neighbours, now_s - PROBING_ROUNDS * self._model.round_s
         for address, each in list(self._failures.items()):
             each.peer = neighbours.peers.get(address, each.peer)
-            is_gone = now_s - each.peer.heard_s > neighbours.absent_s and address not in self._sought()
-            is_gone &= each.is_raised or address not in neighbours.peers
+            is_heard = now_s - each.peer.heard_s <= neighbours.absent_s
+            is_gone = not is_heard and address not in self._sought()
+            each.is_ousted = address not in neighbours.peers and (each.is_ousted or is_heard)
+            is_gone &= not each.is_ousted if each.is_raised else address not in neighbours.peers
             is_undecided = not each.is_raised and each.first_s <= since_s < each.peer.heard_s  # it begins again
             if is_gone or is_undecided or (each.peer.link and each.peer.link.t_s > each.first_s):
                 self._end(address)
@@ -154,18 +179,18 @@ class UnrangedLinks:
         if self._failures.pop(address).is_raised:
             self._alarms.set(address, "cut", False)
 
-    def _sound_links(self, suspects: list[_Failure]) -> list[int]:
-        """The exchanges lost on each that has answered meanwhile. A straight gap leaves about half, a storm none."""
+    def _answers_meanwhile(self, suspects: list[_Failure]) -> list[_Answer]:
+        """A straight gap leaves about half the links, and a storm none."""
         since_s = min((each.first_s for each in suspects), default=0.0)
-        return [lost for each, (t_s, lost) in self._answers.items() if t_s >= since_s and each not in self._failures]
+        return [each for each in self._answers if each.t_s >= since_s]
 
     def _control(self, suspects: list[_Failure]) -> list[Peer]:
-        """The link that answered last. It is tried beside the suspects, for as long as they are."""
-        peers = self._neighbours.peers
-        sound = [address for address in self._answers if address in peers and address not in self._failures]
+        """Sound links take turns beside the suspects. They show that ranging still works, and with what loss."""
+        peers, answered_s = self._neighbours.peers, {each.address: each.t_s for each in self._answers}
+        sound = [address for address in answered_s if address in peers and address not in self._failures]
         if not sound or min(each.tries for each in suspects) >= MOST_TRIES:
             return []
-        return [peers[max(sound, key=self._answers.__getitem__)]]
+        return [peers[min(sound, key=answered_s.__getitem__)]]
 
     def _judge(self, heard: list[_Failure], sound: list[int]) -> None:
         """The chance is loss ** tries, times the ways to pick each link after the first."""
@@ -174,8 +199,9 @@ class UnrangedLinks:
         ways = max(len(self._neighbours.peers), 1) ** max(len(heard) - 1, 0)
         share = sum(sound) / (count := sum(sound) + len(sound))
         present = share + LOSS_SIGMAS * math.sqrt(share * (1 - share) / count)
-        if ways * max(self._loss, self._least_loss, present) ** sum(each.evidence for each in heard) <= CHANCE:
+        lost = max(self._loss, self._least_loss, present) ** sum(each.evidence for each in heard)
+        if ways * max(lost, SHARED_LOSS ** sum(each.wakes for each in heard)) <= CHANCE:
             for each in heard:
-                if each.evidence >= COMPANY_TRIES:
+                if each.evidence >= COMPANY_TRIES and each.wakes >= SUSPECT_TRIES:
                     each.is_raised = True
                     self._alarms.set(each.peer.address, "cut", True)

@@ -59,6 +59,7 @@ class _Case:
     first_s: float
     is_sudden: bool  # the stake was heard until it began. Otherwise the link may have been dead for hours
     may_have_left: bool  # the ice could have carried it out of range
+    is_ranged: bool = False  # since it began, so the link is not torn
     asked_s: float = -math.inf
     asked: int = 0
     unanswered: int = 0  # questions that went out, while other stakes were heard well
@@ -186,6 +187,7 @@ class FailureDetector:
                 for kind, body in wire.sections(message.body):
                     if kind == wire.MISSING:
                         self._hear(message.sender, body)
+        self._outbox.is_missed = self._answers > 0
         if self._answers:
             self._answers -= 1
             self._say(self._neighbours.address & _TAG, HEARD)
@@ -203,9 +205,11 @@ class FailureDetector:
 
     def note_answer(self, address: int, now_s: float) -> None:
         """A link that can be ranged is not torn. The stake's computer may still have stopped, which is less urgent."""
-        if (watch := self._watches.get(address & _TAG)) and self._awaits_range(watch):
-            watch.case, watch.answered_s = None, now_s
-            self._unsay(address & _TAG)
+        if (watch := self._watches.get(address & _TAG)) and (case := watch.case):
+            if self._awaits_range(watch) and self._silent_s(watch) < self._heartbeats.overdue_s(ABSENT):
+                watch.case, watch.answered_s = None, now_s
+                self._unsay(address & _TAG)
+            case.is_ranged = True
         if address in self.quiet:
             self._watches[address & _TAG].answered_s = now_s
             del self.quiet[address]
@@ -217,8 +221,7 @@ class FailureDetector:
     def _awaits_range(self, watch: _Watch) -> bool:
         if not (self.is_unranged and (case := watch.case)) or case.told or self.is_unranged(watch.address):
             return False
-        is_absent = self._silent_s(watch) >= self._heartbeats.overdue_s(ABSENT)
-        return not is_absent and self._now_s - case.first_s < RANGING * self._beat_s
+        return not case.is_ranged and self._now_s - case.first_s < RANGING * self._beat_s
 
     def sought(self) -> set[int]:
         """The stakes that it misses, peers or not. Their frames must reach it, in a crowd too."""
@@ -276,11 +279,14 @@ class FailureDetector:
 
     @property
     def _meeting_s(self) -> float:
-        """The `met_s` of a stake that is first heard now. A crowd swaps its peers, so there it cannot tell."""
+        """The `met_s` of a stake that is first heard now."""
         is_settled = self._has_past or self._neighbours.round * self._model.round_s > ABSENT * self._beat_s
-        return self._now_s if is_settled and not self._neighbours.crowded else -math.inf
+        return self._now_s if is_settled else -math.inf
 
     def _came_later(self, sender: int, silent: _Watch) -> bool:
+        """A crowd swaps its peers, so an old stake may seem new there. Its word then counts until a link is cut."""
+        if self._neighbours.crowded and not any(silent.address & _TAG in named for named in self._named.values()):
+            return False
         met_s = watch.met_s if (watch := self._watches.get(sender & _TAG)) else self._meeting_s
         return met_s > (silent.ranged_s if silent.is_awaited else silent.heard_s)
 
@@ -436,9 +442,10 @@ class FailureDetector:
         return own + len(self._silent_links)
 
     def _is_asking(self, watch: _Watch) -> bool:
-        """Whether it has just fallen silent."""
-        case = watch.case
-        return bool(case and case.is_sudden and self._now_s - case.first_s < ANSWERING * self._beat_s)
+        """Whether it has just fallen silent. Where questions jam each other, a ranging must have had its chance."""
+        if not (case := watch.case) or case.is_ranged or self._awaits_range(watch):
+            return False
+        return case.is_sudden and self._now_s - case.first_s < ANSWERING * self._beat_s
 
     def _judge(self, cases: list[tuple[_Watch, _Case]]) -> None:
         now_s, beat_s = self._now_s, self._beat_s
@@ -449,8 +456,6 @@ class FailureDetector:
         firsts_s |= {watch.address & _TAG: case.first_s for watch, case in cases if case.asked > 1}
         is_jammed = self._neighbours.crowded and self._model.sheet.radio.collisions
         has_company = self._count_silent_links() >= (FEWEST_IN_A_JAM if is_jammed else FEWEST_LINKS)
-        if self.is_unranged and self.to_range():
-            has_company &= any(self.is_unranged(watch.address) for watch, _ in cases)
         for watch, case in cases:
             is_heard = self.has_pulsed(watch.address & _TAG, max(case.first_s, now_s - FRESH * beat_s))
             chance = self._chance(watch) if case.unanswered > 2 and not is_heard else 1.0

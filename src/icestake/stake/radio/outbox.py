@@ -46,6 +46,7 @@ class Outbox:
         """On a radio that `is_strained` by loss or a poor budget, records queue for many rounds."""
         self._is_strained = is_strained
         self.is_shared = False  # they do so too while the map takes a share of the bytes
+        self.is_missed = False  # neighbours ask after the stake, so it owes a frame even if its records must wait
         self._items: dict[tuple[int, Hashable], Item] = {}
         self.round = 0
         self.era = b""  # names the stake's mesh in every message that has coordinates in it, unless it is the first

@@ -6,6 +6,7 @@ A result that only agrees with the link's trend changes no range: it shows that 
 
 import math
 from collections.abc import Callable, Mapping, Sequence
+from itertools import islice
 
 import numpy as np
 
@@ -17,7 +18,7 @@ from icestake.stake.model import Model
 from icestake.stake.ports import DAY_S, Logged, Reading
 from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.link import RANGE_AGAIN_S, LinkRange, noise_m
-from icestake.stake.radio.neighbours import CHECKED, MAX_PEERS, MODES, MUTUAL, NO_SLOT, Neighbours, Peer
+from icestake.stake.radio.neighbours import CHECKED, MAX_PEERS, MODES, MUTUAL, NO_SLOT, UNLUCKY_TRIES, Neighbours, Peer
 from icestake.stake.schedule.interval import Interval, Result
 from icestake.stake.schedule.ration import Ration
 from icestake.stake.schedule.scheduler import HEARTBEAT_ROUNDS, RESUMING_ROUNDS, Speaker
@@ -28,6 +29,7 @@ WATCH_ROUNDS = 12  # a stake has a result at least this often, so that it notice
 PULSE_EARLY_ROUNDS, PULSE_LATE_ROUNDS = 5, 3  # on a pulse it takes one so much sooner, and wakes for one so much later
 WATCH_SHARE = 0.1  # ... unless that would take more of its budget than this
 LEASED_SHARE = 0.12  # near a handheld it has one in every round, for at most this much of its budget
+LEASED_CHOICE = 3  # of links for that, or the one with the first appointment in the round would always win
 UNCHECKED_M = 2.0  # it checks a link that the other end keeps once the ice could have moved this far: ranging may fail
 CARRY_ROUNDS = 10  # ranges are carried forward this often
 STIR_SHARE = 0.25  # of the time that makes a peer absent, between checks of all links: they must leave bytes for frames
@@ -58,7 +60,8 @@ class Ranger:
         self._asked: list[Peer] = []
         self._unready: list[Peer] = []  # stakes that it would have ranged in this wake, had their radios been on
         self._probed: list[Peer] = []
-        self._vain_repeats = 0  # of the one exchange at this appointment
+        self._tries: list[int] = []  # of each that was asked
+        self._vain_repeats: list[Peer] = []
         self._intervals: dict[Peer, Interval] = {}
         ticks = [count for count in range(1, 25) if count * TICK_S <= neighbours.range_again_s and 288 % count == 0]
         self._period_s = ticks[-1] * TICK_S if ticks else neighbours.range_again_s  # a whole number of them in a day
@@ -83,7 +86,7 @@ class Ranger:
     ) -> list[int]:
         """The addresses to range in this wake. Their exchanges are paid for. A radio answers only if it `is_ready`."""
         neighbours = self._neighbours
-        self._asked, self._unready = [], []
+        self._asked, self._tries, self._unready = [], [], []
         if neighbours.round < neighbours.review_round or not (wanted := self._review(now_s, has_gps)) or not may_date:
             return []
         if is_ready:
@@ -97,17 +100,18 @@ class Ranger:
             wanted.sort(key=lambda peer: neighbours.table[peer.slot, MODES] != 1)  # these links can place it
         share = 0.8 if wanted[0].link is None or self._checks < PRESSING_CHECKS or is_resuming else 0.4
         spare = max(self._budget.available - self._speaker.kept_bytes(now_s), 0)
-        return self._ask([peer for peer in wanted if peer.address in free][: int(share * spare) // max(cost, 1)], now_s)
+        paid = int(share * spare) // max(cost, 1)
+        chosen = [peer for peer in wanted if peer.address in free][:paid]
+        failing = [peer for peer in chosen if peer in self._probed and peer.tries >= UNLUCKY_TRIES]
+        twice = failing[: 0 if self._replayed else paid - len(chosen)]
+        return self._ask({peer: 1 + (peer in twice) for peer in chosen}, now_s)
 
     def take(self, now_s: float, ranges_m: Sequence[float | None], seat: Callable[[Peer, float], bool]) -> bool:
         """Takes one result for each address chosen. Returns whether the ledger has new readings to sync.
 
         `seat` tries to make a peer of a candidate that has answered.
         """
-        self.results, self._vain_repeats, is_new = [], 0, False
-        if len(self._asked) == 1 < len(ranges_m):
-            self._vain_repeats = next((n for n, each in enumerate(ranges_m) if each is not None), len(ranges_m) - 1)
-            ranges_m = [ranges_m[self._vain_repeats]]
+        self.results, ranges_m, is_new = [], self._first_answers(ranges_m), False
         if self._asked:
             self._neighbours.note_exchanges(zip(self._asked, [each is not None for each in ranges_m], strict=True))
         for peer, range_m in sorted(zip(self._asked, ranges_m, strict=True), key=lambda pair: pair[0].slot == NO_SLOT):
@@ -125,6 +129,16 @@ class Ranger:
                 self._intervals[peer].due_s = None
         self.results = [each for each in self.results if each[0].address in self._neighbours.peers]
         return is_new
+
+    def _first_answers(self, ranges_m: Sequence[float | None]) -> list[float | None]:
+        """One for each peer that was asked, however often."""
+        rest, firsts_m, self._vain_repeats = iter(ranges_m), [], []
+        for peer, tries in zip(self._asked, self._tries, strict=True):
+            its_m = list(islice(rest, tries))
+            lost = next((n for n, each in enumerate(its_m) if each is not None), tries - 1)
+            self._vain_repeats += [peer] * lost
+            firsts_m.append(its_m[lost])
+        return firsts_m
 
     def departures_m(self, now_s: float) -> tuple[Floats, float]:
         """By slot, how far the newest results are off their trends, or NaN. Also what noise would give one of them."""
@@ -211,10 +225,12 @@ class Ranger:
             return []
         due, watch_s = self._due(self._neighbours.present(now_s), now_s)[0], self._result_s + self._watch_s
         lead_s = PROBING_ROUNDS * self._model.round_s
+        rested = self._rested(due)
+        watched = rested[:LEASED_CHOICE] if self._is_leased else rested
         wanted = {
-            peer: max(min(due_s, watch_s, self._suspect_s(peer) - lead_s), 0.0)
+            peer: max(min(due_s, watch_s if peer in watched else math.inf, self._suspect_s(peer) - lead_s), 0.0)
             for due_s, _, peer in due
-            if self._may_try(peer)
+            if peer in rested
         }
         wanted |= {peer: -math.inf for peer in self._probed if peer in wanted}
         wanted |= {peer: now_s for peer in self._unready if self._find(peer.address) is peer}
@@ -225,10 +241,8 @@ class Ranger:
         """In place of `choose`, for one of `upcoming`. Of so many tries running, `take` keeps the first answer."""
         cost = self._model.sheet.ranging.question_bytes
         if not (peer := self._find(address)) or self._budget.available < cost:  # it may have relayed a frame since
-            return self._ask([], now_s)
-        tries = max(min(tries, self._budget.available // max(cost, 1)), 1)
-        self._budget.spend(cost * (tries - 1))
-        return self._ask([peer], now_s) * tries
+            return self._ask({}, now_s)
+        return self._ask({peer: max(min(tries, self._budget.available // max(cost, 1)), 1)}, now_s)
 
     def _suspect_s(self, peer: Peer) -> float:
         return self.quiet.get(peer.address, (math.inf,))[0]
@@ -239,12 +253,13 @@ class Ranger:
     def _free(self, wanted: list[Peer], now_s: float) -> set[int]:
         return self._ledger.may_range([peer.address for peer in wanted], now_s) or self._checks_anyway(wanted, now_s)
 
-    def _ask(self, peers: list[Peer], now_s: float) -> list[int]:
-        self._asked, self._unready = peers, [peer for peer in self._unready if peer not in peers]
-        self._budget.spend(self._model.sheet.ranging.question_bytes * len(peers))
-        for peer in peers:
+    def _ask(self, tries: dict[Peer, int], now_s: float) -> list[int]:
+        self._asked, self._tries = list(tries), list(tries.values())
+        self._unready = [peer for peer in self._unready if peer not in tries]
+        self._budget.spend(self._model.sheet.ranging.question_bytes * sum(self._tries))
+        for peer in tries:
             peer.asked, peer.asked_s, peer.tries = self._neighbours.round, now_s, peer.tries + 1
-        return [peer.address for peer in peers]
+        return [peer.address for peer, count in tries.items() for _ in range(count)]
 
     def _review(self, now_s: float, has_gps: bool) -> list[Peer]:
         """The peers whose link wants a result, most pressing first. Also sets the round of the next review."""
@@ -265,9 +280,7 @@ class Ranger:
             quiet = [peer for due_s, _, peer in due if due_s > now_s and self._suspect_s(peer) < soon_s]
             wanted += filter(self._may_try, quiet)
         if not wanted and now_s >= self._watch_due_s:
-            checked_s = neighbours.table[:, CHECKED].tolist()
-            rested = [(max(peer.asked_s, checked_s[slot]), slot, peer) for _, slot, peer in due if self._may_try(peer)]
-            wanted = [min(rested)[-1]] if rested else []
+            wanted = self._rested(due)[:1]
         if new:
             ready = sorted((peer.met + 2 * (not self._asks_first(peer)), peer.slot, peer) for peer in new)
             new = [
@@ -285,6 +298,12 @@ class Ranger:
         rounds = math.ceil((next_s - now_s) / round_s - 0.3) if next_s > now_s else 2
         neighbours.review_round = neighbours.round + (1 if wanted or is_new else rounds)
         return wanted
+
+    def _rested(self, due: list[tuple[float, int, Peer]]) -> list[Peer]:
+        """Those that may be tried, from the one that was looked at longest ago."""
+        checked_s = self._neighbours.table[:, CHECKED].tolist()
+        peers = (peer for _, _, peer in due if self._may_try(peer))
+        return sorted(peers, key=lambda peer: (max(peer.asked_s, checked_s[peer.slot]), peer.slot))
 
     def _due(self, present: list[Peer], now_s: float) -> tuple[list[tuple[float, int, Peer]], list[Peer]]:
         """When each link next wants a result, soonest first, and the peers without a link."""
@@ -433,7 +452,7 @@ class Ranger:
         """The peers that were asked by radio in this wake, and those whose links could be read."""
         read = [peer for peer, range_m in self.results if not self._has_grown_unread(peer, range_m)]
         grown = [peer for peer, _ in self.results if peer not in read]
-        asked = self._asked * (1 + self._vain_repeats) + grown * (GROWN_TRIES - 1)
+        asked = self._asked + self._vain_repeats + grown * (GROWN_TRIES - 1)
         return [] if self._replayed else asked, read
 
     def _has_grown_unread(self, peer: Peer, range_m: float) -> bool:

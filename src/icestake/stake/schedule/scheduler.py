@@ -12,6 +12,7 @@ from icestake.stake.schedule.timetable import Timetable
 HELLOS = 3
 HEARTBEAT_ROUNDS = 10
 UNHEARD_HEARTBEAT_ROUNDS = 60
+MISSED_ROUNDS = 2  # between the bare frames of a stake that keeps quiet, while others ask after it
 YIELDING_ROUNDS = HEARTBEAT_ROUNDS // 2  # after a message, urgent tiles may take all the bytes for so long
 RESUMING_ROUNDS = 15  # after a boot, what lets the stakes around resume comes first for this long
 MAX_MESSAGES = 8  # in one wake, unless the ledger is hurried
@@ -78,6 +79,7 @@ class Speaker:
         news = (item for item in items if not item.sends and item.eager)
         self._budget.is_behind = self._collides and any(outbox.round - item.due >= BEHIND_ROUNDS for item in news)
         pressing |= self._messages < HELLOS or outbox.round >= self.heartbeat_round(unheard)
+        pressing |= outbox.is_missed and outbox.round >= self._spoke + MISSED_ROUNDS
         pressing |= timetable is not None and timetable.must_speak
         payloads: list[bytes] = []
         self._budget.is_saving = self._budget.is_overdue = False

@@ -15,10 +15,10 @@ from icestake.stake.ports import LONGEST_SLEEP_S, NOTICE_ROUNDS, Sleep
 from icestake.stake.radio import wire
 from icestake.stake.radio.budget import RUSH_S
 from icestake.stake.radio.neighbours import Neighbours, tag_of
-from icestake.stake.schedule.mesh_time import CYCLE_ROUNDS, MeshTime, Sample, guard_s
+from icestake.stake.schedule.mesh_time import MeshTime, Sample, guard_s
 from icestake.stake.schedule.search import Search
 from icestake.stake.schedule.turns import FEWEST_TURNS, PARTS, part_of, turns_in_part, turns_of
-from icestake.stake.schedule.windows import ALONE_ROUNDS, OPEN_ROUNDS, Windows, common_window_s
+from icestake.stake.schedule.windows import ALONE_ROUNDS, OPEN_ROUNDS, PULSED_ROUNDS, Windows, common_window_s
 
 YOUNG_WAKES, TELLING_WAKES = 4, 8  # on mains, it tells its time at first, and then in one of so many that it sends in
 FIRST_ROUNDS, BACKBONE_ROUNDS = 12, 30  # after a boot, it answers throughout: a crowd could not share appointments
@@ -205,13 +205,12 @@ class Timetable:
         if around.neighbours.crowded and not self._is_listener and timer_s < self._answers_until_s:
             longer_s = min(timer_s + (PROMISED_ROUNDS + 2) * round_s, BACKBONE_ROUNDS * round_s)
             self._answers_until_s = max(self._answers_until_s, longer_s)
-        answer = None if timer_s < self._answers_until_s else windows.answering(offset_s, self.is_alone)
+        has_pulsed = self._has_spares(around.neighbours.pulsed_s)
+        answer = None if timer_s < self._answers_until_s else windows.answering(offset_s, self.is_alone, has_pulsed)
         missed = around.sought().union(around.neighbours.peers if self.is_alone else ())
         share = self._search.share(timer_s, missed, self.is_alone or not around.is_placed)
         listen = windows.listening(timer_s, offset_s, share)
-        wanted = [each for each in around.to_range() if not (self._is_pressed and self.is_ready(each[1]))]
-        dawdling = CROWD_DAWDLING if around.neighbours.crowded else 0.0 if self._is_pressed else DAWDLING
-        self._appoint(windows, wake_s, wanted, dawdling)
+        self._appoint(windows, wake_s, around)
         return Sleep(self._first_wake_s(wake_s), listen, answer, (), rouse_s)
 
     def _first_wake_s(self, wake_s: float) -> float:
@@ -248,16 +247,29 @@ class Timetable:
         if flags & ROAMS and self._windows:
             self._windows.keep_open(sent_s)
 
-    def _appoint(self, windows: Windows, wake_s: float, wanted: Iterable[tuple[float, int]], dawdling: float) -> None:
-        """Picks an appointment before that wake. Neighbours often check their links together, so calm ones dawdle."""
-        notice_s, cycle_s = NOTICE_ROUNDS * self._round_s + self._guard_s, CYCLE_ROUNDS * self._round_s
+    def _has_spares(self, pulsed_s: float, rounds: int = 0) -> bool:
+        """Whether a stake that pulsed then still keeps its spare appointments, so many rounds from now."""
+        return self._survey_s + self._timer_s - self._began_s < pulsed_s + (PULSED_ROUNDS - rounds) * self._round_s
+
+    def _appoint(self, windows: Windows, wake_s: float, around: Surroundings) -> None:
+        """Picks an appointment before that wake. Neighbours often check their links together, so calm ones dawdle.
+
+        Links that have failed choose first, and no other's wake comes too shortly before theirs.
+        """
+        wanted = [each for each in around.to_range() if not (self._is_pressed and self.is_ready(each[1]))]
+        dawdling = CROWD_DAWDLING if around.neighbours.crowded else 0.0 if self._is_pressed else DAWDLING
+        notice_s, peers = NOTICE_ROUNDS * self._round_s + self._guard_s, around.neighbours.peers
+        failing = {each for due_s, each in wanted if due_s == -math.inf and each in peers and peers[each].tries}
         at_s, self.appointed = wake_s - notice_s, -1
-        for due_s, address in wanted:
+        for due_s, address in sorted(wanted, key=lambda each: each[1] not in failing):
             from_s = max(due_s - self._survey_s + self._began_s + self._guard_s, self._timer_s + notice_s)
-            if from_s < at_s:
-                from_s += (windows.appointment_s(address) - self.time.offset_s - from_s) % cycle_s
-                from_s += cycle_s * (from_s < at_s and due_s > -math.inf and self._dice.roll() < dawdling)
-                at_s, self.appointed = min((at_s, self.appointed), (from_s, address))
+            is_soon = from_s < self._timer_s + self._round_s
+            has_spares = is_soon and address in peers and self._has_spares(peers[address].pulsed_s, 2)
+            for first_s, period_s in windows.appointments(address, has_spares) if from_s < at_s else ():
+                next_s = from_s + (first_s - self.time.offset_s - from_s) % period_s
+                next_s += period_s * (next_s < at_s and due_s > -math.inf and self._dice.roll() < dawdling)
+                if address in failing or self.appointed not in failing or next_s < at_s - notice_s - self._guard_s:
+                    at_s, self.appointed = min((at_s, self.appointed), (next_s, address))
         self._appointment_s = at_s + (self._dice.roll() - 0.5) * self._guard_s if self.appointed >= 0 else math.inf
 
     def _next_phase_s(self, from_s: float, around: Surroundings) -> float:

@@ -3,6 +3,7 @@
 It listens in the common window, which opens every round by the mesh's time, so any neighbour can be reached in any
 round. Being ready to answer ranging costs 13 times as much, so each radio has one short appointment in a cycle, which
 follows from its address. Whoever wants a range wakes then. A busy stake asks its neighbours to listen throughout.
+A stake pulses when its links are to be ranged soon, so it then keeps spare appointments in every round.
 """
 
 import math
@@ -18,6 +19,7 @@ from icestake.stake.schedule.turns import MOST_TURNS, frame_s
 COMMON_SHARE = 1 / 6  # of a round ...
 LEAST_FRAMES = 6  # ... or long enough for so many full frames
 CALM_BYTES = 130  # a pulse's usual frame, for which the window has turns
+PULSED_ROUNDS, SPARES = 8, 2  # for so long after a pulse, a radio has so many more appointments in a round
 OPEN_ROUNDS = 8  # for so long after a neighbour has asked, the radio listens throughout
 ALONE_ROUNDS = 30  # a stake that has heard nobody for three heartbeats stops listening throughout, and sweeps
 SWEEP_FRAMES = 4  # the least length of a window in which it listens for stakes that keep another time
@@ -53,13 +55,18 @@ class Windows:
         """An instant in the round, from which a full frame lies inside every neighbour's common window."""
         return self._guard_s / 2 + share * (self.common_s - self._guard_s - self._frame_s)
 
-    def appointment_s(self, address: int) -> float:
+    def appointment_s(self, address: int, spare: int = 0) -> float:
         """In the cycle. It is clear of the common window, where frames would collide with the exchange."""
-        rounds, share = divmod((address >> 16 & 0xFFFF) * CYCLE_ROUNDS / 0x10000, 1.0)
+        rounds, share = divmod((address >> 16 & 0xFFFF) * CYCLE_ROUNDS / 0x10000 + spare / (SPARES + 1), 1.0)
         margin_s = NOTICE_ROUNDS * self._round_s + 2 * self._guard_s
         return (
             rounds * self._round_s + self.common_s + margin_s + share * (self._round_s - self.common_s - 2 * margin_s)
         )
+
+    def appointments(self, address: int, has_pulsed: bool) -> list[tuple[float, float]]:
+        """The time of each, and its period."""
+        spares = [(self.appointment_s(address, 1 + spare), self._round_s) for spare in range(SPARES * has_pulsed)]
+        return [(self.appointment_s(address), CYCLE_ROUNDS * self._round_s), *spares]
 
     def count(self, timer_s: float) -> None:
         """Call it at each wake."""
@@ -84,7 +91,7 @@ class Windows:
         start_s = -offset_s % round_s - round_s
         return Window(start_s, self.common_s, round_s), Window(-(self._own % period_s), sweep_s, period_s)
 
-    def answering(self, offset_s: float, is_alone: bool) -> tuple[Window, ...]:
-        cycle_s = CYCLE_ROUNDS * self._round_s
-        start_s = (self.appointment_s(self._own) - self._guard_s - offset_s) % cycle_s - cycle_s
-        return () if is_alone else (Window(start_s, 2 * self._guard_s + self._exchange_s, cycle_s),)
+    def answering(self, offset_s: float, is_alone: bool, has_pulsed: bool) -> tuple[Window, ...]:
+        open_s, lead_s = 2 * self._guard_s + self._exchange_s, self._guard_s + offset_s
+        kept = [] if is_alone else self.appointments(self._own, has_pulsed)
+        return tuple(Window((at_s - lead_s) % each_s - each_s, open_s, each_s) for at_s, each_s in kept)
