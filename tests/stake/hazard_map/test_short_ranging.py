@@ -62,7 +62,8 @@ def test_a_handheld_does_not_show_a_gap_that_opens_while_all_ranging_is_out(tmp_
     assert not any(clear.intersection(LINE).length for clear in glacier.clear(2.5))
 
 
-def test_a_cut_stands_when_a_new_stake_takes_its_far_ends_place_as_a_peer():
+@pytest.mark.parametrize("is_ousted", [True, False], ids=["a new peer takes its place", "the stake stalls"])
+def test_a_cut_stands_while_its_far_end_is_not_listened_to(is_ousted):
     peers = [SimpleNamespace(address=each, link=SimpleNamespace(at=lambda _: 30, t_s=0)) for each in range(4)]
     neighbours, alarms = SimpleNamespace(peers=dict(enumerate(peers)), absent_s=HOUR_S), Alarms()
     links = UnrangedLinks(neighbours, alarms, MODEL, set)
@@ -71,8 +72,10 @@ def test_a_cut_stands_when_a_new_stake_takes_its_far_ends_place_as_a_peer():
             peer.heard_s = peer.arrived_s = peer.asked_s = now_s
             peer.awaited_s = peer.pulsed_s = 0
         links.review(now_s, peers, peers[1:])
-    del neighbours.peers[0]
+    if is_ousted:
+        del neighbours.peers[0]
     for now_s in (1200, 3 * HOUR_S):
+        peers[1].heard_s = now_s * is_ousted
         links.review(now_s, [], [])
     assert alarms.standing == {(0, "cut")}
 

@@ -81,8 +81,9 @@ def test_a_changed_or_cut_frame_is_dropped_and_counted(body, data):
         model_of(SHEET, BOX, 2 * ROUND_S),
         model_of(replace(SHEET, terrain=replace(SHEET.terrain, max_speed_m_per_day=4.0)), BOX, ROUND_S),
         model_of(replace(SHEET, radio=replace(SHEET.radio, range_m=120.0)), BOX, ROUND_S),
+        model_of(replace(SHEET, ranging=replace(SHEET.ranging, range_m=89.0)), BOX, ROUND_S),
     ],
-    ids=["box", "round", "speed bound", "range"],
+    ids=["box", "round", "speed bound", "range", "ranging's range"],
 )
 def test_frames_of_another_survey_or_version_are_dropped_and_counted(other):
     here, there = wire.survey_seed(MODEL), wire.survey_seed(other)

@@ -98,14 +98,14 @@ class Atlas:
         kept = self._kept or kept_bars.KeptBars()
         kept.turn_page(expired.tiles, now_s, sheet.tiles if sheet else None)
         self._kept = kept if kept.drawn_s < math.inf else None
-        self._stored.replace(kept.remembered([each.tiles for each in self._sheets.values()]))
+        self._stored.replace(kept.remembered([each.tiles for each in self._sheets.values()]), expired.centre)
         self._restore_bars()
         return expired
 
     def hear_tiles(self, edition: int, heard: list[bytes]) -> None:
         if heard and (sheet := self.sheet(edition)):
             sheet.hear(heard)
-            self._stored.add(sheet.tiles[:, kept_bars.OPENING])
+            self._stored.add(sheet.tiles[:, kept_bars.OPENING], sheet.centre)
             self._restore_bars()
 
     def hear_complaint(self, edition: int, body: bytes) -> None:

@@ -6,16 +6,17 @@ import struct
 from icestake.stake.ledger.disk import Changes, Disk, DiskError
 
 SLACK_CELLS = 0.15  # by which a neighbour may have strayed before the disk is written again
-_SLOT, _ROW = "bearings", struct.Struct("<Ifff")
+_SLOT, _ROW = "bearings", struct.Struct("<Ifff")  # in metres, since new settings can change the cells
 
 
 class Bearings:
-    def __init__(self, disk: Disk, was_moved: bool) -> None:
+    def __init__(self, disk: Disk, cell_m: float, was_moved: bool) -> None:
         """A stake that `was_moved` has no use for them."""
-        self._disk = disk
+        self._disk, self._cell_m = disk, cell_m
         self._discs: dict[int, tuple[complex, float]] = {}  # by tag, in cells
         with contextlib.suppress(DiskError, struct.error):
-            self._discs = {tag: (complex(x, y), radius) for tag, x, y, radius in _ROW.iter_unpack(disk.slot(_SLOT))}
+            rows = _ROW.iter_unpack(disk.slot(_SLOT))
+            self._discs = {tag: (complex(x, y) / cell_m, radius_m / cell_m) for tag, x, y, radius_m in rows}
         if was_moved:
             self.keep({}, set())
 
@@ -30,6 +31,7 @@ class Bearings:
             abs(offset - old[tag][0]) + abs(radius - old[tag][1]) > SLACK_CELLS for tag, (offset, radius) in new.items()
         ):
             self._discs = new
-            rows = b"".join(_ROW.pack(tag, at.real, at.imag, radius) for tag, (at, radius) in sorted(new.items()))
+            discs_m = ((tag, at * self._cell_m, radius * self._cell_m) for tag, (at, radius) in sorted(new.items()))
+            rows = b"".join(_ROW.pack(tag, at.real, at.imag, radius_m) for tag, at, radius_m in discs_m)
             with contextlib.suppress(DiskError):  # the ledger reports a failing disk
                 self._disk.commit(Changes(slots=[(_SLOT, rows)]))

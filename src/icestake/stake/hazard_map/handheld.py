@@ -307,12 +307,18 @@ class Handheld:
                 faults &= ~np.array(_rasters(self._old_faults[edition], column, row)[1:3])
             until_s[cut_off(heard, apart, faults[0] | faults[1] | (edition <= self._moved_in))] = 0.0
         hazards[1] |= _bridged(hazards[1] & ~hazards[0], drawn)  # guesses and kept bars are wide already
-        if (kept := self._kept.quads([sheet.tiles for sheet in self._sheets.values()])).any():
-            held = tiles.blank()[0]
-            held[:, OPENING] = kept
-            hazards[1] |= maximum_filter(_rasters(held, column, row)[-1], 1 + 4 * self._drifted_quads)
+        live = [sheet.tiles for sheet in self._sheets.values()]
+        hazards[1] |= self._drifted(self._kept.quads(live), column, row)
+        hazards[1] |= self._drifted(self._kept.unheard(live), column, row) & ~drawn
         corner = self._grid.origin + complex(column, row) * TILE_CELLS * self._grid.cell_m
         return Chart(corner, self._grid.cell_m, until_s, hazards[0], hazards[1])
+
+    def _drifted(self, kept: np.ndarray, column: int, row: int) -> np.ndarray:
+        """The cells to which the ice may have carried a plane of old bars."""
+        held = tiles.blank()[0]
+        held[:, OPENING] = kept
+        cells = _rasters(held, column, row)[-1]
+        return maximum_filter(cells, 1 + 4 * self._drifted_quads) if kept.any() else cells
 
     def _unanswered(self, edition: int, column: int, row: int) -> np.ndarray:
         """Ground that is newly marked for its new disks. Stakes further off have yet to give back its bars."""

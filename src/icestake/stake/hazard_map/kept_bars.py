@@ -13,6 +13,7 @@ import numpy as np
 
 from icestake.stake.hazard_map import tiles
 from icestake.stake.hazard_map.grid import NAMES, RANGE_CELLS, TILE_CELLS, Grid
+from icestake.stake.hazard_map.vicinity import Vicinity
 from icestake.stake.ledger.disk import Changes, Disk, DiskError
 from icestake.stake.model import Model
 from icestake.stake.ports import DAY_S
@@ -21,6 +22,7 @@ OPENING, NEW_DISKS = (slice(first, first + tiles.PLANE_LEAVES) for first in (til
 NEW_DISK_S = DAY_S  # a handheld that hears any edition within this time learns of the loss
 MOST_DRIFT_CELLS = 2 * RANGE_CELLS
 _INHERITED_SLOT, _BARS_SLOT = "inherited bar", "bars"
+_GRID = struct.Struct("<3d2f")  # its origin, a cell's width, and a place within the map's reach of all the quads
 _SLOT, _TIME = "new until", struct.Struct("<d")
 
 
@@ -55,40 +57,53 @@ def _blank_plane() -> np.ndarray:
 
 
 class StoredBars:
-    """The crevasses that a stake has heard of, however far off. On the disk each quad is its column and its row."""
+    """The crevasses that a stake has heard of, however far off.
+
+    On the disk each quad is its column and its row, after the grid that they belong to, which new settings can move.
+    """
 
     def __init__(self, disk: Disk, model: Model) -> None:
-        self._disk, self._cells_per_s = disk, model.bound_m_per_s / Grid(model).cell_m
+        self._disk, self._grid = disk, Grid(model)
+        self._cells_per_s = model.bound_m_per_s / self._grid.cell_m
+        self._middle = self._grid.place(model.centre.real, model.centre.imag)
         self._plane: np.ndarray | None = None
         self._unread, self._alive_s = b"", 0.0
         with contextlib.suppress(DiskError):
-            if quads := disk.slot(_BARS_SLOT):
-                self._unread, self._alive_s = quads, disk.evidence_s() or 0.0
+            if len(stored := disk.slot(_BARS_SLOT)) > _GRID.size:
+                self._unread, self._alive_s = stored, disk.evidence_s() or 0.0
 
     def recall(self, now_s: float) -> np.ndarray | None:
         """Once: an earlier life's plane, widened by as much as the ice may have moved since."""
         if not self._unread:
             return None
+        (x, y, cell_m, *near), quads, grid = _GRID.unpack_from(self._unread), self._unread[_GRID.size :], self._grid
+        centre, scale = grid.place(x + near[0] * cell_m, y + near[1] * cell_m), cell_m / grid.cell_m
+        radius = min(max(now_s - self._alive_s, 0.0) * self._cells_per_s, MOST_DRIFT_CELLS)
+        radius += math.sqrt(2) * scale * ((complex(x, y), cell_m) != (grid.origin, grid.cell_m))
         held, marks = tiles.blank()
-        drift = min(max(now_s - self._alive_s, 0.0) * self._cells_per_s, MOST_DRIFT_CELLS)
-        for column, row in zip(self._unread[::2], self._unread[1::2], strict=False):
-            tiles.bar(held, marks, tiles.OPENING, 2.0 * column + 1, 2.0 * row + 1, drift, 0)
+        for quad in zip(quads[::2], quads[1::2], strict=False):
+            across, up = (math.remainder(2 * n + 1 - at, NAMES * TILE_CELLS) for n, at in zip(quad, near, strict=True))
+            middle = centre + scale * complex(across, up)
+            tiles.bar(held, marks, tiles.OPENING, middle.real, middle.imag, radius, 0)
         self._unread = b""
-        self.replace(held[:, OPENING])
+        self.replace(held[:, OPENING], centre)
         return held[:, OPENING].copy()
 
-    def add(self, plane: np.ndarray) -> None:
+    def add(self, plane: np.ndarray, centre: complex) -> None:
         if plane.any():
-            self.replace(plane if self._plane is None else plane | self._plane)
+            self.replace(plane if self._plane is None else plane | self._plane, centre)
 
-    def replace(self, plane: np.ndarray) -> None:
+    def replace(self, plane: np.ndarray, centre: complex) -> None:
+        """`centre` is that of the plane's sheet."""
         if self._plane is not None and np.array_equal(plane, self._plane):
             return
         names, bits = np.nonzero(np.unpackbits(plane.astype("<u2").view(np.uint8), axis=1, bitorder="little"))
         within = [sum((bits >> 2 * place + axis & 1) << place for place in range(3)) for axis in (0, 1)]
         quads = np.array(np.divmod(names, NAMES)) * (TILE_CELLS // 2) + within
+        near = self._middle + Vicinity.offset(centre, self._middle)
+        grid = _GRID.pack(self._grid.origin.real, self._grid.origin.imag, self._grid.cell_m, near.real, near.imag)
         with contextlib.suppress(DiskError):  # the ledger reports a failing disk
-            self._disk.commit(Changes(slots=[(_BARS_SLOT, quads.T.astype(np.uint8).tobytes())]))
+            self._disk.commit(Changes(slots=[(_BARS_SLOT, grid + quads.T.astype(np.uint8).tobytes())]))
             self._plane = plane.copy()
 
 
@@ -111,6 +126,13 @@ class KeptBars:
     def quads(self, editions: list[np.ndarray]) -> np.ndarray:
         """The plane to bar, given the tiles of the live editions."""
         return np.bitwise_or.reduce([self._kept, *(self._lapsed & each[:, NEW_DISKS] for each in editions)])
+
+    def unheard(self, editions: list[np.ndarray]) -> np.ndarray:
+        """The plane of the bars in tiles that those draw neither as clear nor with a crevasse."""
+        plane = self._lapsed.copy()
+        for each in editions:
+            plane[each[:, : tiles.CLEAR_LEAVES].any(axis=1) | each[:, OPENING].any(axis=1)] = 0
+        return plane
 
     def remembered(self, editions: list[np.ndarray]) -> np.ndarray:
         """The plane of all that is barred in those, or may have to be barred again."""

@@ -75,7 +75,8 @@ class Mapper:
         self._new_disk_until_s = new_disk_until_s
         self._standing, self._survey, self._is_on = alarms.standing, survey, is_on
         self._grid, self._calendar, self._round_s = Grid(model), Calendar(model), model.round_s
-        self._vicinity = Vicinity(neighbours.address, neighbours, self._grid, model, unheard, Bearings(disk, was_moved))
+        bearings = Bearings(disk, self._grid.cell_m, was_moved)
+        self._vicinity = Vicinity(neighbours.address, neighbours, self._grid, model, unheard, bearings)
         self.spot_checks = SpotChecks(neighbours, self._vicinity, model)
         self._cracks = CrackWatch(neighbours, self._vicinity, alarms, disk, model)
         self._witness = Witness(self._vicinity, disk)

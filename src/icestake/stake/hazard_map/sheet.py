@@ -42,13 +42,13 @@ class Sheet:
     def __init__(self, centre: complex) -> None:
         self.base, self._bases = _bases(*tile_of(centre))
         self.tiles, self.marks = tiles.blank()
-        self._centre, self.may_owe = centre, False
+        self.centre, self.may_owe = centre, False
         tiles.centre_on(self.marks, centre.real, centre.imag)
 
     def move_to(self, centre: complex, renamed: np.ndarray) -> None:
         """Forgets the `renamed` tiles, and the clear cells of those that are now beyond the map."""
         self.base, self._bases = _bases(*tile_of(centre))
-        self._centre = centre
+        self.centre = centre
         self.tiles[renamed] = self.marks[:, renamed] = 0
         tiles.centre_on(self.marks, centre.real, centre.imag)
         self.forget_clear(self.marks[tiles.NEARNESS] == tiles.BEYOND)
@@ -66,7 +66,7 @@ class Sheet:
     def take_doubt(self, doubt: Doubt, is_owed: bool = False) -> bool:
         """Returns whether it is news. It travels by itself, unless its tile `is_owed` for it."""
         owed, before = self.marks[OWED].copy(), self.tiles.tobytes()
-        for quad in quads_in(doubt, self._centre):
+        for quad in quads_in(doubt, self.centre):
             self.bar(tiles.DOUBT, quad, 0.0, is_owed)
         if not is_owed:
             self.marks[OWED] = owed

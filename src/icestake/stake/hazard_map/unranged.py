@@ -165,9 +165,10 @@ class UnrangedLinks:
     def _forget(self, now_s: float) -> None:
         """An alarm stands until its link is ranged, or is only a dead link to a stake that others hear."""
         neighbours, since_s = self._neighbours, now_s - PROBING_ROUNDS * self._model.round_s
+        hearing_s = max((peer.heard_s for peer in neighbours.peers.values()), default=now_s)
         for address, each in list(self._failures.items()):
             each.peer = neighbours.peers.get(address, each.peer)
-            is_heard = now_s - each.peer.heard_s <= neighbours.absent_s
+            is_heard = hearing_s - max(each.peer.heard_s, each.peer.awaited_s) <= neighbours.absent_s
             is_gone = not is_heard and address not in self._sought()
             each.is_ousted = address not in neighbours.peers and (each.is_ousted or is_heard)
             is_gone &= not each.is_ousted if each.is_raised else address not in neighbours.peers

@@ -126,7 +126,7 @@ def survey_seed(model: Model, survey: str = "") -> int:
     The map's scale is left out, since real stakes differ in it.
     """
     place = model.centre.real, model.centre.imag, model.box_radius_m
-    units = struct.pack("<B3d3f", VERSION, *place, model.round_s, model.bound_m_per_s, model.sheet.radio.range_m)
+    units = struct.pack("<B3d3f", VERSION, *place, model.round_s, model.bound_m_per_s, model.sheet.link_range_m)
     return zlib.crc32(units + survey.encode())
 
 
