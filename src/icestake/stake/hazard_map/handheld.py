@@ -309,7 +309,8 @@ class Handheld:
         hazards[1] |= _bridged(hazards[1] & ~hazards[0], drawn)  # guesses and kept bars are wide already
         live = [sheet.tiles for sheet in self._sheets.values()]
         hazards[1] |= self._drifted(self._kept.quads(live), column, row)
-        hazards[1] |= self._drifted(self._kept.unheard(live), column, row) & ~drawn
+        if (unheard := self._drifted(self._kept.unheard(live), column, row)).any():
+            hazards[1] |= maximum_filter(_bridged(unheard, drawn), 1 + 2 * EDGE_CELLS) & ~drawn
         corner = self._grid.origin + complex(column, row) * TILE_CELLS * self._grid.cell_m
         return Chart(corner, self._grid.cell_m, until_s, hazards[0], hazards[1])
 
