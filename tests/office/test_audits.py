@@ -2,9 +2,11 @@
 
 import shutil
 
+import pytest
+
 from icestake.office.spool import Arrival
 from icestake.stake.ledger.disk import Changes, Entry
-from icestake.stake.ports import DAY_S, Reading
+from icestake.stake.ports import DAY_S, Reading, address
 from icestake.stake.uplink.audits import Audits
 from icestake.stake.uplink.parcels import code_of
 from icestake.storage.memory import MemoryDisk
@@ -19,10 +21,10 @@ def audits_of(readings):
     return Audits(A, disk, 120)
 
 
-def repeated(desk, audits):
+def repeated(desk, audits, absent=()):
     """The readings that the stake sends again in a day."""
     spool, sent = desk.gateway("uplink", 0, NOW_S), []
-    while asked := audits.due(NOW_S):
+    while asked := audits.due(NOW_S, absent):
         spool.append(NOW_S, [Arrival(NOW_S, each) for each in asked])
         assert desk.take("uplink").exit_code == 0
         if any([audits.take_receipt(code) for code in spool.new_receipts()]):
@@ -46,7 +48,7 @@ def test_a_new_office_gets_them_all(desk):
 def test_an_office_that_lacks_only_what_no_parcel_holds_asks_for_nothing(desk):
     desk.gateway("uplink", 0, NOW_S - 3600, parcel(DAILY))
     audits = audits_of([*DAILY, Reading(A, B, 19 * DAY_S, 40.0, "é" * 64)])
-    assert repeated(desk, audits) == audits.due(NOW_S + DAY_S / 2) == [] != audits.due(NOW_S + DAY_S)
+    assert repeated(desk, audits) == audits.due(NOW_S + DAY_S / 8) == [] != audits.due(NOW_S + DAY_S / 4)
 
 
 def test_a_stake_that_restarts_with_a_week_sent_again_goes_on_with_the_rest_and_then_stops_asking(desk):
@@ -58,3 +60,18 @@ def test_a_stake_that_restarts_with_a_week_sent_again_goes_on_with_the_rest_and_
     restarted = Audits(A, first._disk, 120)
     assert repeated(desk, restarted) and desk.held() == values(DAILY)
     assert [len(restarted.due(NOW_S + day * DAY_S)) for day in range(1, 6)] == [2, 2, 2, 1, 1]
+
+
+@pytest.mark.parametrize(("b", "absent"), [(A, [B]), (address("s2"), [])], ids=["its peer", "a keeper"])
+def test_an_office_gets_a_dead_stakes_lost_readings_from_whoever_holds_them(desk, b, absent):
+    orphans = [each._replace(a=B, b=b) for each in DAILY]
+    elsewhere = [each._replace(b=address("s3")) for each in orphans]
+    desk.gateway("uplink", 0, NOW_S - 3600, parcel(orphans[:10]), parcel(elsewhere))
+    assert repeated(desk, audits_of(orphans), absent) == orphans and desk.held() == values(orphans + elsewhere)
+    assert repeated(desk, audits_of(orphans), absent) == []
+
+
+def test_a_reading_that_never_gets_its_receipt_does_not_end_the_counts():
+    audits = audits_of(DAILY)
+    assert audits.take_receipt(code_of(*audits.due(NOW_S)))
+    assert not audits.due(NOW_S + DAY_S) and audits.due(NOW_S + 2 * DAY_S)

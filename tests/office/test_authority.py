@@ -7,21 +7,26 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from icestake.office.spool import Arrival, Label, Spool, receipts_text, write_receipts
-from icestake.stake.uplink.parcels import code_of
+from icestake.stake.uplink.parcels import CODE_BYTES, code_of
 from tests.office.desk import parcel, some
 
 either_fleet = pytest.mark.parametrize("gateway", ["with a key", "without one"], indirect=True)
+
+
+class Gateway(Spool):
+    def new_receipts(self):
+        return [each[:CODE_BYTES] for each in super().new_receipts()]
 
 
 @pytest.fixture
 def gateway(desk, request):
     desk.take = partial(desk.take, is_named=False)
     if getattr(request, "param", None) == "without one":
-        return Spool(desk.root / "west", Label.of(desk.told[0]), 3600)
+        return Gateway(desk.root / "west", Label.of(desk.told[0]), 3600)
     key = Ed25519PrivateKey.generate()
     (desk.root / "office.key").write_text(f"{key.private_bytes_raw().hex()}\n")
     label = Label.of(desk.told[0])._replace(office_key=key.public_key().public_bytes_raw().hex())
-    return Spool(desk.root / "west", label, 3600)
+    return Gateway(desk.root / "west", label, 3600)
 
 
 def arrive(gateway, number, t_s=9000.0):

@@ -156,3 +156,11 @@ def test_an_alarm_whose_clear_was_lost_ends_only_with_a_whole_run_of_news_that_l
     first, second = account.restate(300 * HOUR_S)
     assert (standing(301, first), standing(302, second)) == ({"gps", "lost", "cut"}, {"gps", "cut"})
     assert desk.take("west", out="anew").exit_code == 0 and desk.rows("anew") == desk.rows()
+
+
+def test_a_restored_office_gets_again_what_a_stake_took_that_has_since_died(tmp_path, monkeypatch):
+    death = {"kind": "crash", "start_s": 4.9 * HOUR_S, "disk": "empty", "select": {"ids": ["s4"]}}
+    path = grid(tmp_path, 3, 3, (0, 2, 5, 6, 8), [3], duration_s=20 * HOUR_S, fault=[death], round_s=120)
+    office = backed_up(path, tmp_path, monkeypatch, 0, restored_h=5)
+    taken = {row["reading"] for row in rows_of(office.parent, "acks") if row["a"] == "s4"}
+    assert taken and taken <= {row["reading"] for row in rows_of(office, "acks")}

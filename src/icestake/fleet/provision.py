@@ -30,6 +30,8 @@ from icestake.field.plan.terrain import read_terrain
 from icestake.files import write_whole
 from icestake.fleet.rounds import refuse_short_rounds
 from icestake.office.authority import KEY_FILE
+from icestake.stake.ports import address
+from icestake.stake.uplink.seals import stake_key
 from icestake.storage.csv_file import write_csv
 from icestake.storage.sqlite import disk_path
 from icestake.world.scenario import SCENARIO_FILE, Scenario, load_scenario
@@ -99,6 +101,11 @@ def mode_of(text: str) -> int:
     return 0o600 if "secret" in tomllib.loads(text) else 0o666
 
 
+def receipt_setting(key: Ed25519PrivateKey, stake_id: str) -> dict[str, Any]:
+    own = address(stake_id)
+    return {"receipt_key": f"{own:012x}-{stake_key(key.private_bytes_raw(), own).hex()}"}
+
+
 def _write_device(path: Path, text: str) -> None:
     path.touch(mode_of(text))
     path.write_text(text, encoding="utf-8")
@@ -124,7 +131,7 @@ class Fleet:
             (folder / name).write_bytes(content)
         self.folder = folder
         self.scenario = replace(load_scenario(folder / SCENARIO_FILE, as_run=True), name=scenario.name)
-        key = Ed25519PrivateKey.generate()
+        self._key = key = Ed25519PrivateKey.generate()
         write_whole(folder / KEY_FILE, f"{key.private_bytes_raw().hex()}\n".encode(), 0o600)
         self._shared = shared_settings(self.scenario) | {"office_key": key.public_key().public_bytes_raw().hex()}
         self._shared |= {"secret": secret} if secret else {"unsigned": True}
@@ -135,7 +142,8 @@ class Fleet:
         for row, name in enumerate(tqdm(stakes.ids, "writing stakes' files", delay=2, leave=False)):
             path = self.folder / folder_name(name, self.scenario) / STAKE_FILE
             path.parent.mkdir()
-            _write_device(path, config_text(self.scenario, name, devices_of(row), self._shared))
+            settings = receipt_setting(self._key, name) | self._shared
+            _write_device(path, config_text(self.scenario, name, devices_of(row), settings))
             if row in checked:
                 try:
                     load_config(path)

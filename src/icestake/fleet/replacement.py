@@ -1,11 +1,13 @@
 """The file of one stake that is set up by itself. If its scenario is a fleet's, it gets just what that fleet has."""
 
 import tomllib
+from contextlib import suppress
 from pathlib import Path
 
 from icestake.engines.device.config import StakeFile, config_text
 from icestake.errors import UserError
-from icestake.fleet.provision import PROVISIONED, STAKE_FILE, Devices, folder_name, planting_places
+from icestake.fleet.provision import PROVISIONED, STAKE_FILE, Devices, folder_name, planting_places, receipt_setting
+from icestake.office.authority import KEY_FILE, NotTheOfficeError, private_key
 from icestake.world.document import read_bytes, read_document
 from icestake.world.scenario import SCENARIO_FILE, load_scenario
 
@@ -29,6 +31,9 @@ def stake_text(source: str, stake_id: str, devices: Devices) -> str:
     usual = {key: value for key, value in shared["devices"].items() if sample == own or key not in ("gps", "uplink")}
     for key in "id", "altitude_m", "devices":
         del shared[key]
+    if sample != own and shared.pop("receipt_key", None):
+        with suppress(NotTheOfficeError):
+            shared = receipt_setting(private_key(fleet / KEY_FILE, shared["office_key"]), stake_id) | shared
     return config_text(scenario, stake_id, usual | dict(devices), shared)
 
 

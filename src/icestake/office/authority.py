@@ -6,12 +6,16 @@ nor a new one in its place.
 
 import json
 import secrets
+from collections.abc import Iterable
 from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from icestake.errors import UserError
 from icestake.files import write_whole
+from icestake.office.spool import Arrival
+from icestake.stake.uplink.parcels import code_of, sender_of
+from icestake.stake.uplink.seals import sealed, stake_key
 
 KEY_FILE, CLAIM_FILE = "office.key", "office.json"  # in the fleet's folder
 _TOKEN_FILE, _SERVED_FILE = "token.txt", "served.txt"
@@ -20,6 +24,22 @@ _QUARTER_S, _LEAST_QUARTERS = 900.0, 4
 
 class NotTheOfficeError(Exception):
     """Its message says why the folder gives no receipts."""
+
+
+def with_seals(codes: Iterable[bytes], arrivals: Iterable[Arrival], key: Ed25519PrivateKey) -> list[bytes]:
+    """Each is for the stake that sent that parcel."""
+    secret, parcels = key.private_bytes_raw(), {code_of(each.parcel): each.parcel for each in arrivals}
+    return [sealed(code, stake_key(secret, sender_of(parcels[code]))) for code in codes]
+
+
+def private_key(path: Path, public: str) -> Ed25519PrivateKey:
+    try:
+        key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(path.read_text("utf-8-sig")))
+    except (OSError, ValueError) as error:
+        raise NotTheOfficeError(f"the fleet's key, {path}, is not there or cannot be read") from error
+    if public != key.public_key().public_bytes_raw().hex():
+        raise NotTheOfficeError(f"{path} is not the key of these gateways")
+    return key
 
 
 class Authority:
@@ -47,7 +67,7 @@ class Authority:
 
     def key_for(self, public: str | None) -> Ed25519PrivateKey | None:
         """The key that signs receipts for a gateway that has this public one, if this folder may give any."""
-        key = self._private_key(public) if public else None
+        key = private_key(self._key, public) if public else None
         if not self._claim.exists():
             if len(self._quarters()) < _LEAST_QUARTERS:
                 raise NotTheOfficeError("it may be a trial. If it is the fleet's office, add --take-over")
@@ -56,15 +76,6 @@ class Authority:
             raise NotTheOfficeError(
                 f"{self._claim} names another as the fleet's office. To make it this one, add --take-over"
             )
-        return key
-
-    def _private_key(self, public: str) -> Ed25519PrivateKey:
-        try:
-            key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(self._key.read_text("utf-8-sig")))
-        except (OSError, ValueError) as error:
-            raise NotTheOfficeError(f"the fleet's key, {self._key}, is not there or cannot be read") from error
-        if public != key.public_key().public_bytes_raw().hex():
-            raise NotTheOfficeError(f"{self._key} is not the key of these gateways")
         return key
 
     def _quarters(self) -> set[str]:

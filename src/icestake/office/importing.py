@@ -16,7 +16,7 @@ from tqdm import tqdm
 from icestake.errors import UserError, noted_in
 from icestake.files import listed, readable_bytes, write_whole
 from icestake.office import spool
-from icestake.office.authority import Authority, NotTheOfficeError
+from icestake.office.authority import Authority, NotTheOfficeError, with_seals
 from icestake.office.fetched import read_crew_list, read_stake_disk, refuse_other_survey
 from icestake.office.folder import adding, locked, open_office
 from icestake.office.intake import TABLES, Intake
@@ -166,7 +166,8 @@ class _Import:
         try:
             if times_s := [each.received_s for each in arrivals if each.received_s is not None]:
                 self.newest_s = max(self.newest_s, *(t_s for t_s in times_s if t_s <= latest_s), -math.inf)
-                text = spool.receipts_text(codes, self.authority.key_for(label.office_key))
+                key = self.authority.key_for(label.office_key)
+                text = spool.receipts_text(with_seals(codes, arrivals, key) if key else codes, key)
                 self._due[path] = len(codes), text
             if not (self.intake.strangers or self.intake.unreadable):
                 self._done.add(_digest(content, text))

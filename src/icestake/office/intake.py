@@ -114,7 +114,7 @@ class Intake:
             return self.add_readings(parcels.unpack_readings(parcel), received_s)
         if parcel[0] == parcels.AUDIT:
             audit = parcels.unpack_audit(parcel)
-            self.audits += [audit] if self._knows(audit.origin) else []
+            self.audits += [audit] if self._knows(audit.origin, *audit.link) else []
             return False
         if parcel[0] == parcels.RENEWALS:
             t_s, entry = renewals.unpack(parcel)

@@ -125,6 +125,7 @@ class Incarnation:
             self._failure_detector.is_unranged = self._unranged.is_suspect
         self._use(ledger.recall(KEPT_READINGS))
         ledger.copies.hears = anchors.frame.is_listed
+        ledger.copies.is_lost = alarms.is_lost
         self.belief = belief = Belief(neighbours, anchors, outbox, model, without, memo.saved)
         move_alarm = move.alarm if move else MoveAlarm(model, memo.place, now_s)
         self.displacement = DisplacementMonitor(

@@ -136,6 +136,7 @@ class StakeConfig:
     survey: str = ""  # its name, start and CRS, which keep it apart from others on the same channel
     is_gateway: bool = False  # it has an uplink to the office
     head_start: bool = True  # its budget may run ahead in the survey's first hour, on the word of its clock
+    receipt_key: bytes = b""  # with one, it believes only receipts that the office has sealed for it
 
 
 class Fix(NamedTuple):

@@ -120,6 +120,13 @@ def test_a_stake_takes_only_so_many_spares_and_keeps_room_for_the_nearer():
     assert 1 < sizes[0] < sizes[1] / 2 < MOST_LIMITS / 2
 
 
+def test_a_stake_without_room_for_a_nearby_stakes_spares_says_so_once():
+    ledger, notes = Ledger(OWN, MemoryDisk("own"), ROUND_S, 0.0), []
+    for batch in range(200):
+        notes += told(ledger, [Reading(A, B, 20.0 * batch - t_s, 40.0) for t_s in range(20)], RELAYS - 1).notes
+    assert len(notes) == 1 and "no room for more spare copies" in notes[0]
+
+
 def test_a_spare_is_not_said_once_others_have_said_it_often_enough():
     readings, said = [Reading(A, B, 20.0, 40.0)], []
     for relayed in (0, 2):

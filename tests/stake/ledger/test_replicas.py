@@ -220,3 +220,12 @@ def test_copies_of_collected_readings_take_no_room_and_are_given_back():
         net.wipe(wiped)
         net.run(100)
         assert set(dead.held()) <= set(wiped.disk) and not wiped.ledger.uncollected()[0]
+
+
+def test_a_scarce_radio_copies_the_log_of_a_stake_that_is_reported_lost(monkeypatch):
+    net = with_history([(0, 1), (0, 2)], 10)
+    survivor, dead, keeper = net.nodes
+    monkeypatch.setattr(type(survivor.ledger.means), "is_scarce", True)
+    dead.silent, survivor.ledger.copies.is_lost = True, lambda peer: peer == dead.address
+    net.run(120)
+    assert set(dead.held()) <= set(keeper.disk)

@@ -15,7 +15,7 @@ from pydantic import Field, field_validator, model_validator
 
 from icestake.engines.secret import LEAST_BYTES, SIGNATURE_BYTES, read_secret
 from icestake.errors import UserError
-from icestake.stake.ports import StakeConfig
+from icestake.stake.ports import StakeConfig, address
 from icestake.stake.uplink.frames import refuse_small_frames
 from icestake.storage.sqlite import disk_path
 from icestake.world.document import Table, read_document
@@ -92,6 +92,7 @@ class StakeFile(Table):
     crs: ProjectedCrs
     start: StartTime
     office_key: str | None = Field(default=None, pattern="^[0-9a-f]{64}$")  # public; it verifies notices
+    receipt_key: str | None = Field(default=None, pattern="^[0-9a-f]{12}-[0-9a-f]{32}$")  # its address, and its own key
     secret: str | None = Field(default=None, min_length=LEAST_BYTES)  # signs frames, unless devices.secret names a file
     unsigned: bool = False  # it is meant to have no secret
     devices: Devices
@@ -206,6 +207,9 @@ def config_of(file: StakeFile, path: Path) -> Config:
     told = StakeConfig(
         file.id, file.altitude_m, (x0, y0, x1, y1), file.round_s, sheet, survey=designation, head_start=False
     )
+    owner, _, key = (file.receipt_key or "").partition("-")
+    if owner == f"{address(file.id):012x}":  # a copy of another stake's file would believe no receipt
+        told = dataclasses.replace(told, receipt_key=bytes.fromhex(key))
     if file.devices.uplink:
         refuse_small_frames(sheet.radio, path)
         told = dataclasses.replace(told, is_gateway=True)

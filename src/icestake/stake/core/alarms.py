@@ -21,6 +21,9 @@ class Alarms:
             else:
                 self._news.append(Alarm(about, kind, raised))
 
+    def is_lost(self, about: int) -> bool:
+        return (about, "lost") in self.standing
+
     def take(self) -> Sequence[Alarm]:
         """The changes since the last call."""
         news, self._news = self._news, []

@@ -29,6 +29,7 @@ MOST_LIMITS = 4  # a stake takes spares up to so many times its limit, over the 
 FAR_HOPS = 9  # any further count as so many
 DISTRICT_HOPS, DISTANT_LIMITS = 25, 0.5  # from beyond the first, only a stake that holds under the second takes them
 WORTHWHILE_ROOM = 64
+_NO_ROOM = "it has no room for more spare copies, so lost stakes' readings are on fewer disks; collect them"
 
 _Ends = tuple[int, int]
 _series = attrgetter("a", "b", "key")
@@ -49,6 +50,7 @@ class Spares:
         self._times_s: dict[tuple[int, int, str], array[float]] = {}  # of those held, in order, by ends and key
         self._held_bytes = 0.0
         self._distant_bytes = 0.0  # of those, what this life took from beyond the district. It displaces no others
+        self._is_short = False  # of room, since the last collection
         self._unsaid: dict[_Ends, _Unsaid] = {}  # in the order of saying
         self._last_heard: Sequence[wire.Spare] = ()  # held so that `wire` need not unpack them for the next hearer
         self._note(entry.reading for entry in disk.log(own_address))
@@ -66,20 +68,24 @@ class Spares:
         """Takes copies for which the stake's own limit has no room."""
         self._store(readings)
 
-    def hear(self, batches: Sequence[wire.Spare], now_s: float) -> None:
-        self._last_heard = batches or self._last_heard
+    def hear(self, batches: Sequence[wire.Spare], now_s: float) -> list[str]:
+        """Returns a note for the log when it first has no room for some from its own district."""
+        self._last_heard, was_short = batches or self._last_heard, self._is_short
         new: dict[Reading, int] = {}
         for relays, readings in batches:
             ends = _ends(readings[0])
             if (unsaid := self._unsaid.get(ends)) and relays <= unsaid.relays:
                 self._count(ends, readings)
-            if self._has_room(self._hops(ends, relays)):
+            if self._has_room(hops := self._hops(ends, relays)):
                 new |= dict.fromkeys(self._lacking(readings), relays)
+            elif hops <= DISTRICT_HOPS and not self._is_short:
+                self._is_short = any(self._lacking(readings))
         stored = self._store(new)
         distant = (each for each in stored if self._hops(_ends(each), new[each]) > DISTRICT_HOPS)
         self._distant_bytes += sum(map(rough_bytes, distant))
         for relays in sorted({new[each] - 1 for each in stored} - {-1}):
             self._plan([each for each in stored if new[each] == relays + 1], relays, SAYINGS - 1, now_s)
+        return [_NO_ROOM] if self._is_short and not was_short else []
 
     def say_again(self, now_s: float) -> None:
         """A neighbour may have lost its spares, and those that still have them may be next."""
@@ -90,6 +96,7 @@ class Spares:
         """These are collected."""
         if entries:
             self._disk.commit(Changes(drop=entries))
+            self._is_short = False
         for _, reading, _, _ in entries:
             (times_s := self._times_s[_series(reading)]).remove(reading.t_s)
             if not times_s:

@@ -303,6 +303,11 @@ class Ledger:
         lone, self._lone = self._lone, ()
         return lone
 
+    @property
+    def absent(self) -> frozenset[int]:
+        """The peers that have been unheard for so long that their logs have another copy."""
+        return self._exchange.book.covered | self._exchange.book.lodged if self._exchange else frozenset()
+
     def is_unanswered(self, reading: Reading) -> bool:
         return reading.b in self._links and reading in self._links[reading.b].offers.owed
 
@@ -375,7 +380,7 @@ class Ledger:
                 exchange.spares.say_again(self._now_s)
             if not exchange.is_stuck:
                 self._commit(exchange)
-                exchange.spares.hear(spares, self._now_s)
+                self._result.notes.extend(exchange.spares.hear(spares, self._now_s))
         finally:  # a disk that takes no writes may still be read
             self._pay_doubts(exchange)
             for peer, theirs in cursors.items():

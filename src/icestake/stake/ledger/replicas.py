@@ -24,6 +24,7 @@ from icestake.stake.ports import ADDRESS_BYTES, DAY_S, Reading
 
 REVIEW_S = 3600.0
 AWAY_S, AWAY_ROUNDS = DAY_S - 2 * REVIEW_S, 25  # unheard for both of these, a peer is out of reach
+LOST_ROUNDS = 120  # ... or for this long, if it is reported lost. Most that are only restarted are back by then
 WATCH_ROUNDS, SILENT_ROUNDS = 8, 32  # a keeper is watched, and replaced in time for a refill that it would miss
 QUIET_ROUNDS, ANSWER_ROUNDS = 30, 6  # a submission's other end is asked after the first, and silent after the second
 LOOK_ROUNDS, MISSING_ROUNDS = 30, 60  # every peer is listened for this often, and is missing if unheard for so long
@@ -36,6 +37,7 @@ _Logs = dict[int, list[Entry]]  # by peer, without the collected
 class Copies:
     def __init__(self, own_address: int, senders: Senders, load: Load, means: Means, round_s: float, now_s: float):
         self.hears: Callable[[int, int], bool] = lambda neighbour, other: False  # whether one is known to hear another
+        self.is_lost: Callable[[int], bool] = lambda peer: False  # by the failure detector, so it is no link's outage
         self._own, self._senders, self._load, self._means, self._round_s = own_address, senders, load, means, round_s
         self._away_s = max(AWAY_S, AWAY_ROUNDS * round_s)
         self._lately_s = max(2 * REVIEW_S, SETTLE_ROUNDS[1] * round_s)
@@ -124,9 +126,8 @@ class Copies:
             for peer, tally in book.tallies.items()
             if tally.size_bytes and self._senders.heard_s.get(peer, -math.inf) < since_s - self._round_s
         }
-        if self._means.is_scarce or self._load.jammed:
-            return frozenset()
-        return frozenset(peer for peer, for_s in self._unheard_s.items() if for_s >= MISSING_ROUNDS * self._round_s)
+        missing = (peer for peer, for_s in self._unheard_s.items() if for_s >= MISSING_ROUNDS * self._round_s)
+        return frozenset(filter(self.is_lost, missing) if self._means.is_scarce or self._load.jammed else missing)
 
     def _last_s(self, partner: int) -> float:
         return max(self._senders.heard_s.get(partner, -math.inf), self.partners[partner])
@@ -260,10 +261,13 @@ class Copies:
     def _away(self, book: Log, outbox: Outbox, now_s: float) -> frozenset[int]:
         """A log's date stands in for a peer that this life has not heard. One that stores nothing counts too."""
         heard_s, latest_s = self._senders.heard_s, now_s + self._lately_s
+        lost_s = min(LOST_ROUNDS * self._round_s, self._away_s)
         unheard = (
             peer
             for peer, tally in book.tallies.items()
-            if not now_s - self._away_s <= heard_s.get(peer, tally.newest_s) <= latest_s
+            if not now_s - (lost_s if self.is_lost(peer) else self._away_s)
+            <= heard_s.get(peer, tally.newest_s)
+            <= latest_s
         )
         deaf = (peer for peer, link in outbox.links.items() if link.snubs > STALLED_SNUBS and link.repairs.size)
         return frozenset(chain(unheard, (peer for peer in deaf if peer in book.tallies)))

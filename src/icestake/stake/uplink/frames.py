@@ -8,11 +8,12 @@ from typing import NamedTuple
 from icestake.errors import UserError
 from icestake.stake.ports import Pattern, RadioSheet
 from icestake.stake.radio import wire
-from icestake.stake.uplink import parcels
+from icestake.stake.uplink import parcels, seals
 
 MARK = b"\xd0"  # its fifth bit is in no format byte, and it is below the map's kinds
 # Kinds of section. The first four hold a parcel, and are its rank in every queue.
-URGENT, PROMPT, ROUTINE, BULK, ACKS, RECEIPTS, RELEASE = range(7)
+URGENT, PROMPT, ROUTINE, BULK, ACKS, RECEIPTS, RELEASE, SEALED = range(8)
+RECEIPT_BYTES = {RECEIPTS: parcels.CODE_BYTES, SEALED: seals.SEALED_BYTES}
 RANKS = URGENT, PROMPT, ROUTINE, BULK
 HURRY = 0x80  # in a serial: the frame has an urgent parcel
 TAG_BYTES, ACK_BYTES, _CHECKSUM_BYTES = 3, 2, 4
@@ -64,4 +65,4 @@ def ack_of(frame: bytes) -> bytes:
 
 
 def split(body: bytes, size: int) -> list[bytes]:
-    return [body[at : at + size] for at in range(0, len(body), size)]
+    return [body[at : at + size] for at in range(0, len(body) - size + 1, size)]

@@ -64,6 +64,7 @@ class Audit(NamedTuple):
     first_s: int
     last_s: int
     readings: int
+    link: tuple[int, ...] = ()  # if given, it counts those that the first of these took of the second
 
 
 def code_of(parcel: bytes) -> bytes:
@@ -83,6 +84,12 @@ def is_grave(parcel: bytes) -> bool:
 
 def origin_of(parcel: bytes) -> int:
     return _address_at(parcel, 1)
+
+
+def sender_of(parcel: bytes) -> int:
+    """The stake that awaits its receipt. Readings that another took begin with an empty link, which names it."""
+    is_named = parcel[0] == READINGS and parcel[_HEAD_BYTES + ADDRESS_BYTES :][:1] == b"\0"
+    return _address_at(parcel, _HEAD_BYTES) if is_named else origin_of(parcel)
 
 
 def pack_report(report: Report, model: Model, most_bytes: int = 255) -> list[bytes]:
@@ -198,10 +205,10 @@ def unpack_report(parcel: bytes, model: Model) -> Report:
     return Report(origin_of(parcel), float(t_s), estimate, fill, alarms, parcel[0] == BOOT, *word)
 
 
-def pack_readings(readings: Sequence[Reading], most_bytes: int) -> Iterator[bytes]:
+def pack_readings(readings: Sequence[Reading], most_bytes: int, sender: int | None = None) -> Iterator[bytes]:
     """Each parcel has readings that one stake took, link by link. One whose key fits in no parcel is left out."""
     for a, taken in groupby(sorted(readings, key=lambda each: (each.a, each.b, -each.t_s)), lambda each: each.a):
-        parcel = head = bytes((READINGS,)) + _on_air(a)
+        parcel = head = bytes((READINGS,)) + _on_air(a) + (_on_air(sender) + b"\0" if sender and sender != a else b"")
         for b, of_link in groupby(taken, lambda each: each.b):
             left = list(of_link)
             while left:
@@ -220,11 +227,11 @@ def pack_readings(readings: Sequence[Reading], most_bytes: int) -> Iterator[byte
 
 def unpack_readings(parcel: bytes) -> list[Reading]:
     """Raises ValueError unless it holds sound ones."""
-    at, readings = _HEAD_BYTES, []
+    at, readings = _HEAD_BYTES, list[Reading]()
     while at + _LINK_BYTES <= len(parcel):
         b, start = _address_at(parcel, at), at + _LINK_BYTES
         at = start + parcel[start - 1]
-        readings += packing.unpack(packing.Bits(parcel[start:at]), (origin_of(parcel), b))
+        readings += packing.unpack(packing.Bits(parcel[start:at]), (origin_of(parcel), b)) if at > start else ()
     if at != len(parcel):
         raise ValueError("readings are cut short")
     return readings
@@ -232,13 +239,15 @@ def unpack_readings(parcel: bytes) -> list[Reading]:
 
 def pack_audit(audit: Audit) -> bytes:
     counted = _AUDIT.pack(audit.first_s, audit.last_s, min(audit.readings, 2**16 - 1))
-    return bytes((AUDIT,)) + _on_air(audit.origin) + counted
+    return bytes((AUDIT,)) + _on_air(audit.origin) + counted + b"".join(map(_on_air, audit.link))
 
 
 def unpack_audit(parcel: bytes) -> Audit:
-    if len(parcel) != _HEAD_BYTES + _AUDIT.size:
+    link_at = _HEAD_BYTES + _AUDIT.size
+    if len(parcel) - link_at not in (0, 2 * ADDRESS_BYTES):
         raise ValueError("an audit is cut short")
-    return Audit(origin_of(parcel), *_AUDIT.unpack_from(parcel, _HEAD_BYTES))
+    link = tuple(_address_at(parcel, at) for at in range(link_at, len(parcel), ADDRESS_BYTES))
+    return Audit(origin_of(parcel), *_AUDIT.unpack_from(parcel, _HEAD_BYTES))._replace(link=link)
 
 
 def pack_fix(origin: int, fix: Fix) -> bytes:

@@ -8,9 +8,9 @@ from icestake.stake.ports import Pattern
 from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.wire import SECTION_BYTES
 from icestake.stake.uplink import frames, renewals
-from icestake.stake.uplink.frames import ACKS, BULK, HURRY, PROMPT, RANKS, RECEIPTS, RELEASE, URGENT, Header
+from icestake.stake.uplink.frames import ACKS, BULK, HURRY, PROMPT, RANKS, RECEIPT_BYTES, RELEASE, URGENT, Header
 from icestake.stake.uplink.gradient import PATIENCE, Gradient
-from icestake.stake.uplink.parcels import CODE_BYTES, code_of, needs_receipt
+from icestake.stake.uplink.parcels import code_of, needs_receipt
 from icestake.stake.uplink.queue import Queue, fullness, order_of
 from icestake.stake.uplink.rounds import Rounds
 from icestake.stake.uplink.trail import Trail
@@ -113,8 +113,8 @@ class Relay:
                         if self.queue.take_ack(header.sender, ack):
                             self.gradient.note_answer(header.sender)
                             self._paused = 0
-                elif kind == RECEIPTS:
-                    for code in frames.split(body, CODE_BYTES):
+                elif kind in RECEIPT_BYTES:
+                    for code in frames.split(body, RECEIPT_BYTES[kind]):
                         self.trail.hear_receipt(code, header.sender)
                         receipts.append(code)
                 elif kind == RELEASE:
@@ -217,8 +217,7 @@ class Relay:
         if urgent and (urgent_room >= min(_size(urgent), full_bytes) or order_of(*urgent[0]) < 0):
             _fill(sections, urgent, urgent_room)
 
-        receipts = self.trail.due(self._round)[: (self.parcel_bytes // 2) // CODE_BYTES]
-        rest: Sections = [(RECEIPTS, b"".join(receipts))] if receipts else []
+        rest = self._due_receipts()
         rest += [(RELEASE, parcel) for parcel in self._releases if self._round >= self._release_round]
         rest += [each for each in due if each[0] != URGENT]
         is_gathered = self._round >= self._gathered
@@ -233,9 +232,17 @@ class Relay:
         self._gathered = self._round + GATHER_ROUNDS
         return self._seal(sections, to)
 
+    def _due_receipts(self) -> Sections:
+        due = self.trail.due(self._round)
+        return [
+            (kind, b"".join([each for each in due if len(each) == size][: self.parcel_bytes // 2 // size]))
+            for kind, size in RECEIPT_BYTES.items()
+            if due and len(due[0]) == size
+        ]
+
     def _awaiting(self, sections: Sections) -> bytes:
         """The stake that a frame without parcels rouses: the one that its first receipt is for, if that presses."""
-        firsts = [self.trail.owed[body[:CODE_BYTES]] for kind, body in sections if kind == RECEIPTS]
+        firsts = [self.trail.owed[body[: RECEIPT_BYTES[kind]]] for kind, body in sections if kind in RECEIPT_BYTES]
         return firsts[0].to if firsts and firsts[0].is_pressing else frames.NOBODY
 
     def _seal(self, sections: Sections, to: bytes | None) -> bytes:
@@ -263,8 +270,8 @@ class Relay:
                 self._is_ack_urgent = self._is_ack_new = False
                 for ack in frames.split(body, frames.ACK_BYTES):
                     _count_down(self._acks, ack)
-            elif kind == RECEIPTS:
-                for code in frames.split(body, CODE_BYTES):
+            elif kind in RECEIPT_BYTES:
+                for code in frames.split(body, RECEIPT_BYTES[kind]):
                     self.trail.note_sent(code, self._round)
             elif kind == RELEASE:
                 self._release_round = self._round + RELEASE_GAP_ROUNDS

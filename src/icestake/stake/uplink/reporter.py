@@ -19,12 +19,12 @@ from icestake.stake.ports import (
 )
 from icestake.stake.radio import wire
 from icestake.stake.radio.budget import Budget
-from icestake.stake.uplink import parcels, renewals
+from icestake.stake.uplink import parcels, renewals, seals
 from icestake.stake.uplink.account import RESTATE_S, Account
 from icestake.stake.uplink.audits import Audits
 from icestake.stake.uplink.departures import Departures
 from icestake.stake.uplink.frames import BULK, MARK, PROMPT, ROUTINE, URGENT, has_room
-from icestake.stake.uplink.parcels import READINGS, Report, code_of
+from icestake.stake.uplink.parcels import CODE_BYTES, READINGS, Report, code_of
 from icestake.stake.uplink.queue import FULL_BYTES
 from icestake.stake.uplink.relay import Relay
 from icestake.stake.uplink.reports import NEWS_ROUNDS, Reports
@@ -56,7 +56,7 @@ class Reporter:
 
     def __init__(self, config: StakeConfig, model: Model, budget: Budget, disk: Disk, is_restart: bool) -> None:
         self._own, self._model, self._is_boot = address(config.id), model, is_restart
-        self._fits = has_room(model.sheet.radio)
+        self._fits, self._key = has_room(model.sheet.radio), config.receipt_key
         self._relay = Relay(self._own, config.is_gateway, model, budget, wire.survey_seed(model, config.survey))
         self._is_on = self._is_gateway = config.is_gateway
         self._budget, self._reports = budget, Reports(model, self._relay)
@@ -161,6 +161,9 @@ class Reporter:
     def _pack(self, report: Report) -> list[bytes]:
         return parcels.pack_report(report, self._model, self._relay.parcel_bytes)
 
+    def _pack_readings(self, readings: Sequence[Reading]) -> Iterable[bytes]:
+        return parcels.pack_readings(readings, self._relay.parcel_bytes, self._own if self._key else None)
+
     def _probe_uplink(self, output: Output) -> None:
         """A gateway's own reports cost no bytes. They and their receipts show both ends that the uplink works."""
         if self._is_gateway and self._rounds.number >= self._probed + NEWS_ROUNDS:
@@ -200,7 +203,7 @@ class Reporter:
             if not self._owed:
                 account.drop_past(self._now_s, self._departures.holds)
             self._owed.clear()
-            readings = parcels.pack_readings(list(account.readings), self._relay.parcel_bytes)
+            readings = self._pack_readings(list(account.readings))
             for parcel in *account.restate(self._now_s), *readings:
                 self._note_news(parcel, may_bar=True, is_urgent=False)
 
@@ -228,7 +231,7 @@ class Reporter:
             peers = {peer_of(each, self._own) for each in (*unsent, *shown) if each in self._departed}
             hurried = {each for each in unsent if self._own in each[:2] and peer_of(each, self._own) in peers}
             named: list[Reading] = []
-            for parcel in parcels.pack_readings(sorted(hurried | shown), self._relay.parcel_bytes):
+            for parcel in self._pack_readings(sorted(hurried | shown)):
                 evidence = [each for each in parcels.unpack_readings(parcel) if each in shown]
                 self._note_news(parcel, bool(evidence))
                 named += evidence
@@ -259,14 +262,14 @@ class Reporter:
         under_way = [each.parcel for each in self._shipped.values() if now_s < each.due_s or each.parcel in relay.queue]
         try:
             held = self._unsent(ledger, under_way, self._audits.lacking)
-            for parcel in self._audits.due(now_s):
+            for parcel in self._audits.due(now_s, ledger.absent):
                 relay.post(parcel, BULK)
         except DiskError:
             held = []
-        due = [each for each in held if is_gap or each.a == self._own or abs(now_s - each.last_s) > OTHERS_S]
+        due = [each for each in held if is_gap or self._is_its_turn(each, ledger.absent)]
         self._ship_s, size = (now_s // SHIP_S + 1) * SHIP_S, 0
         wait_s = max(RESHIP_S, RESEND_ROUNDS * self._model.round_s)
-        for parcel in parcels.pack_readings(due, relay.parcel_bytes):
+        for parcel in self._pack_readings(due):
             if size >= FULL_BYTES:  # the rest follows as the queue empties
                 self._ship_s = now_s + RESEND_ROUNDS * self._model.round_s
                 break
@@ -274,11 +277,18 @@ class Reporter:
             _keep(self._shipped, _Awaited(parcel, BULK, wait_s, now_s + wait_s))
             relay.post(parcel, ROUTINE if is_gap else BULK)
 
+    def _is_its_turn(self, reading: Reading, absent: Container[int]) -> bool:
+        sender = reading.b if reading.a in absent else reading.a
+        return sender == self._own or reading in self._audits.lacking or abs(self._now_s - reading.last_s) > OTHERS_S
+
     def _settle(self, receipts: Sequence[bytes], released: Sequence[bytes], ledger: Ledger) -> None:
-        for code in receipts:
+        for receipt in receipts:
+            if not seals.is_believed(receipt, self._key):
+                continue
+            code = receipt[:CODE_BYTES]
             news, shipped = self._news.pop(code, None), self._shipped.pop(code, None)
             if awaited := news or shipped:
-                self._relay.trail.echo(code)
+                self._relay.trail.echo(receipt)
                 self._owed.discard(code)
                 if awaited.parcel[0] == READINGS:
                     self._relay.release(awaited.parcel)
@@ -286,10 +296,11 @@ class Reporter:
                     if self._audits.lacking:
                         self._audits.lacking.difference_update(self._safe)
                         self._ship_s = self._ship_s if self._audits.lacking else -math.inf
-            with suppress(DiskError):  # the next day's audit is answered too
+            with suppress(DiskError):  # the next audit is answered too
                 if self._audits.take_receipt(code):
-                    self._relay.trail.echo(code)
-                    self._ship_s = -math.inf
+                    self._relay.trail.echo(receipt)
+                    self._ship_s, self._safe = -math.inf, [each for each in self._safe if each.a != self._own]
+                    self._shipped.clear()  # their receipts may be from before the office's loss
         for parcel in released:
             with suppress(ValueError):
                 self._safe += [each for each in parcels.unpack_readings(parcel) if self._own in each[:2]]

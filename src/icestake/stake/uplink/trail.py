@@ -3,6 +3,8 @@
 import math
 from dataclasses import dataclass
 
+from icestake.stake.uplink.parcels import CODE_BYTES
+
 MOST_PARCELS = 4096  # over a day's at a gateway of 2,000 stakes, in under 1 MB
 MOST_RECENT = 512
 MOST_OWED = 1024
@@ -50,11 +52,12 @@ class Trail:
         for owed in self.owed.values():
             owed.is_in_reach |= owed.to == sender
 
-    def hear_receipt(self, code: bytes, sender: bytes | None) -> None:
-        if (came := self._came_from.pop(code, None)) and len(self.owed) < MOST_OWED:
-            self.owed[code] = _Owed(came[0], TRIES, came[1])
-        if code in self.owed and self.owed[code].to == sender:
-            del self.owed[code]
+    def hear_receipt(self, receipt: bytes, sender: bytes | None) -> None:
+        """It is a code, and may have a seal."""
+        if (came := self._came_from.pop(receipt[:CODE_BYTES], None)) and len(self.owed) < MOST_OWED:
+            self.owed[receipt] = _Owed(came[0], TRIES, came[1])
+        if receipt in self.owed and self.owed[receipt].to == sender:
+            del self.owed[receipt]
 
     def echo(self, code: bytes) -> None:
         """The origin says its receipt once, so that the last relay stops."""

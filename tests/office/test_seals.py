@@ -1,0 +1,74 @@
+"""Whoever has a stolen stake can sign frames, but cannot have another stake's readings counted as collected."""
+
+from dataclasses import replace
+
+import pytest
+
+from icestake.engines.device.config import load_config
+from icestake.fleet.provision import provision
+from icestake.fleet.replacement import stake_text
+from icestake.office.spool import Arrival, Label, Spool
+from icestake.stake.ledger.disk import Changes
+from icestake.stake.ledger.ledger import Ledger
+from icestake.stake.model import model_of
+from icestake.stake.ports import DAY_S, Output, Reading, address
+from icestake.stake.radio.budget import Budget
+from icestake.stake.uplink.parcels import code_of
+from icestake.stake.uplink.reporter import Reporter
+from icestake.stake.uplink.seals import sealed
+from icestake.storage.memory import MemoryDisk
+from icestake.world.scenario import load_scenario
+from tests.office.desk import ESTIMATE, START, B
+
+OWN = address("s2")
+READINGS = [Reading(OWN, B, 600.0, 44.0), Reading(B, OWN, 900.0, 44.5)]
+
+
+@pytest.fixture
+def fleet(desk):
+    provision(load_scenario(desk.path), folder := desk.root / "fleet", START)
+    desk.path = folder / "scenario.toml"
+    return folder
+
+
+class Node:
+    def __init__(self, fleet, name, readings=()):
+        self.config = load_config(fleet / name / "stake.toml")
+        told, disk = self.config.told, MemoryDisk(name)
+        disk.commit(Changes(add=readings))
+        self.ledger, self.budget = Ledger(address(name), disk, 60.0, 0.0), Budget(told.sheet.radio, 60.0, 0.0)
+        self.reporter = Reporter(told, model_of(told.sheet, told.box, 60.0), self.budget, disk, False)
+
+    def wake(self, now_s, heard):
+        self.budget.refill(now_s)
+        self.reporter.sift([(now_s, each) for each in heard])
+        self.reporter.listen(now_s)
+        blank = dict.fromkeys(Output._fields, ()) | {"estimate": ESTIMATE, "fill": None}
+        return self.reporter.speak(now_s, Output(**blank), self.ledger)
+
+
+@pytest.mark.parametrize("giver", ["the office", "a bare hash", "a stolen stake"])
+def test_a_provisioned_stake_believes_only_the_offices_receipts(desk, fleet, giver):
+    gateway, stake, heard = Node(fleet, "s0"), Node(fleet, "s2", READINGS), []
+    label = Label.of(gateway.config.told)._replace(office_key=gateway.config.office_key)
+    spool, codes = Spool(desk.root / "west", label, DAY_S), []
+    for number in range(130):
+        output = gateway.wake(now_s := 5 * DAY_S + 60 * number, heard)
+        heard = stake.wake(now_s, output.payloads).payloads
+        spool.append(now_s, [Arrival(now_s, each) for each in output.parcels])
+        codes += map(code_of, output.parcels)
+        if number == 80:
+            assert desk.take("west").exit_code == 0 and len(desk.held()) == 2
+            forged = [sealed(code, gateway.config.told.receipt_key) for code in codes]
+            given = {"the office": spool.new_receipts(), "a bare hash": codes, "a stolen stake": forged}
+            gateway.reporter.take_receipts(given[giver])
+    assert len(stake.ledger.uncollected()[0]) == (0 if giver == "the office" else 2)
+
+
+def test_a_replacement_gets_its_own_key_and_a_copy_of_anothers_file_uses_none(fleet):
+    told = load_config(path := fleet / "s2" / "stake.toml").told
+    path.unlink()
+    path.write_text(stake_text(str(fleet / "scenario.toml"), "s2", {}))
+    assert told.receipt_key and load_config(path).told == told
+    path.write_text((fleet / "s3" / "stake.toml").read_text().replace('id = "s3"', 'id = "s2"'))
+    assert load_config(path).told == replace(told, receipt_key=b"")
