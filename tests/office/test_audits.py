@@ -8,7 +8,7 @@ from icestake.office.spool import Arrival
 from icestake.stake.ledger.disk import Changes, Entry
 from icestake.stake.ports import DAY_S, Reading, address
 from icestake.stake.uplink.audits import Audits
-from icestake.stake.uplink.parcels import code_of
+from icestake.stake.uplink.parcels import code_of, pack_readings
 from icestake.storage.memory import MemoryDisk
 from tests.office.desk import A, B, parcel, values
 
@@ -28,7 +28,7 @@ def repeated(desk, audits, absent=()):
         spool.append(NOW_S, [Arrival(NOW_S, each) for each in asked])
         assert desk.take("uplink").exit_code == 0
         if any([audits.take_receipt(code) for code in spool.new_receipts()]):
-            spool.append(NOW_S, [Arrival(NOW_S, parcel(list(audits.lacking)))])
+            spool.append(NOW_S, [Arrival(NOW_S, each) for each in pack_readings(list(audits.lacking), 200)])
             sent, audits.lacking = [*sent, *audits.lacking], set()
     assert desk.take("uplink").exit_code == 0
     return sorted(sent)
@@ -39,6 +39,19 @@ def test_an_office_that_lost_ten_days_gets_those_again_and_no_others(desk):
     assert desk.take("early").exit_code == 0
     shutil.rmtree(desk.root / "early")
     assert repeated(desk, audits_of(DAILY)) == DAILY[10:] and desk.held() == values(DAILY)
+
+
+@pytest.mark.parametrize("day", [0, 6])
+def test_an_office_that_lost_one_early_day_gets_it_again_though_it_has_all_since(desk, day):
+    desk.gateway("uplink", 0, NOW_S - 3600, parcel(DAILY[:day] + DAILY[day + 1 :]))
+    assert len(repeated(desk, audits_of(DAILY))) <= 2 and desk.held() == values(DAILY)
+
+
+def test_a_reading_whose_receipt_is_on_its_way_hides_no_lost_one(desk):
+    audits, awaited = audits_of(DAILY), Reading(A, B, 18.5 * DAY_S, 40.0)
+    audits._disk.commit(Changes(enter=[Entry(B, awaited)]))
+    desk.gateway("uplink", 0, NOW_S - 3600, parcel([*DAILY[:17], *DAILY[18:], awaited]))
+    assert DAILY[17] in repeated(desk, audits)
 
 
 def test_a_new_office_gets_them_all(desk):
@@ -53,13 +66,12 @@ def test_an_office_that_lacks_only_what_no_parcel_holds_asks_for_nothing(desk):
 
 def test_a_stake_that_restarts_with_a_week_sent_again_goes_on_with_the_rest_and_then_stops_asking(desk):
     first = audits_of(DAILY)
-    for _ in range(5):
-        assert first.take_receipt(code_of(*first.due(NOW_S)))
-        desk.gateway("uplink", 0, NOW_S, parcel(list(first.lacking)))
-        first.lacking.clear()
+    while not first.lacking:
+        assert all([first.take_receipt(code_of(each)) for each in first.due(NOW_S)] or [False])
+    desk.gateway("uplink", 0, NOW_S, parcel(sorted(first.lacking)[10:]))
     restarted = Audits(A, first._disk, 120)
     assert repeated(desk, restarted) and desk.held() == values(DAILY)
-    assert [len(restarted.due(NOW_S + day * DAY_S)) for day in range(1, 6)] == [2, 2, 2, 1, 1]
+    assert [len(restarted.due(NOW_S + day * DAY_S)) for day in range(1, 6)] == [1] * 5
 
 
 @pytest.mark.parametrize(("b", "absent"), [(A, [B]), (address("s2"), [])], ids=["its peer", "a keeper"])
@@ -72,6 +84,6 @@ def test_an_office_gets_a_dead_stakes_lost_readings_from_whoever_holds_them(desk
 
 
 def test_a_reading_that_never_gets_its_receipt_does_not_end_the_counts():
-    audits = audits_of(DAILY)
+    audits = audits_of(DAILY[:2])
     assert audits.take_receipt(code_of(*audits.due(NOW_S)))
     assert not audits.due(NOW_S + DAY_S) and audits.due(NOW_S + 2 * DAY_S)

@@ -1,9 +1,9 @@
 """Holds stakes' counts of their collected readings against what an office has."""
 
-from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
+import pyarrow as pa
 import pyarrow.compute as pc
 
 from icestake.errors import noted_in
@@ -13,26 +13,35 @@ from icestake.stake.ports import DAY_S, Reading
 from icestake.stake.uplink.parcels import Audit
 from icestake.storage import parquet
 
+_HELD = pa.schema([("a", pa.string()), ("b", pa.string()), ("t_s", pa.float64()), ("reading", pa.string())])
+
 
 def unmet(audits: Sequence[Audit], office: Path, unwritten: Iterable[Reading], ids: Mapping[int, str]) -> list[Audit]:
     """Those for which the office has too few readings. A part that cannot be read counts as empty."""
-    held: dict[str, set[tuple[float, str, str]]] = defaultdict(set)
-    origins = set(map(_taker, audits))
-    for reading in unwritten:
-        if reading.a in origins:
-            held[ids[reading.a]].add((reading.t_s, ids[reading.b], reading_id(reading)))
+    takers = {ids[_taker(audit)] for audit in audits}
+    rows = [
+        {"a": ids[each.a], "b": ids[each.b], "t_s": each.t_s, "reading": reading_id(each)}
+        for each in unwritten
+        if ids[each.a] in takers
+    ]
+    parts = [pa.Table.from_pylist(rows, _HELD)]
     first, last = min(each.first_s for each in audits) // DAY_S, max(each.last_s for each in audits) // DAY_S
     for name in "collected", "conflicts":
         for path in listed(office / name, "day?????.parquet"):
             if f"day{first:05.0f}" <= path.stem <= f"day{last:05.0f}":
                 with noted_in([]), parquet.reading(path) as file:
-                    rows = file.read(["a", "b", "t_s", "reading"], use_threads=False)
-                    for row in rows.filter(pc.field("a").isin([ids[each] for each in origins])).to_pylist():
-                        held[row["a"]].add((row["t_s"], row["b"], row["reading"]))
+                    part = file.read(_HELD.names, use_threads=False)
+                    parts.append(part.filter(pc.field("a").isin(takers)).cast(_HELD))
+    held = pa.concat_tables(parts).group_by(_HELD.names, use_threads=False).aggregate([])
+    by_taker = held.group_by("a", use_threads=False).aggregate([("b", "list"), ("t_s", "list")])
+    places = {name: row for row, name in enumerate(by_taker["a"].to_pylist())}
 
     def count(audit: Audit) -> int:
-        ends = [b for t_s, b, _ in held[ids[_taker(audit)]] if audit.first_s <= t_s <= audit.last_s]
-        return ends.count(ids[audit.link[1]]) if audit.link else len(ends)
+        if (row := places.get(ids[_taker(audit)])) is None:
+            return 0
+        ends, times = by_taker["b_list"][row].values, by_taker["t_s_list"][row].values
+        times_s = (times.filter(pc.equal(ends, ids[audit.link[1]])) if audit.link else times).to_numpy()
+        return int(((audit.first_s <= times_s) & (times_s <= audit.last_s)).sum())
 
     return [audit for audit in audits if count(audit) < audit.readings]
 

@@ -297,10 +297,7 @@ class Reporter:
                         self._audits.lacking.difference_update(self._safe)
                         self._ship_s = self._ship_s if self._audits.lacking else -math.inf
             with suppress(DiskError):  # the next audit is answered too
-                if self._audits.take_receipt(code):
-                    self._relay.trail.echo(receipt)
-                    self._ship_s, self._safe = -math.inf, [each for each in self._safe if each.a != self._own]
-                    self._shipped.clear()  # their receipts may be from before the office's loss
+                self._take_answer(receipt)
         for parcel in released:
             with suppress(ValueError):
                 self._safe += [each for each in parcels.unpack_readings(parcel) if self._own in each[:2]]
@@ -308,6 +305,16 @@ class Reporter:
             ledger.collected(b"".join(map(mark_of, self._safe)))  # if the disk fails, they are sent again
             self._safe = []
         self._marked = self._rounds.number
+
+    def _take_answer(self, receipt: bytes) -> None:
+        """If it is one to an audit. Receipts that are on their way may be from before the office's loss."""
+        is_first = not self._audits.lacking
+        if self._audits.take_receipt(receipt[:CODE_BYTES]):
+            self._relay.trail.echo(receipt)
+            self._ship_s = -math.inf
+            if is_first:
+                self._safe = [each for each in self._safe if each.a != self._own]
+                self._shipped.clear()
 
 
 def _keep(awaited: dict[bytes, _Awaited], new: _Awaited, owed: Container[bytes] = ()) -> None:
