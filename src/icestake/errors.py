@@ -22,6 +22,10 @@ class CollectFirstError(UserError):
     exit_code = 3
 
 
+class OpenOutcomeError(CollectFirstError):
+    """The other end restarted while the reading was on offer, so a disk of its earlier life may hold it."""
+
+
 class IncompleteError(UserError):
     """The output was written, but confirmed readings may be missing from it."""
 

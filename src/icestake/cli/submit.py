@@ -29,7 +29,7 @@ def command(run: Path, a: str, b: str, range_m: float, reading: str, timeout: fl
     \b
     75  try again later, with the same KEY: time ran out, and the reading may still get there
      3  collect first: one of the stakes holds all the uncollected readings that it can protect;
-        keep the KEY if the message says that an earlier offer's outcome is open
+        this call stored nothing, but an earlier one that exited with 75 still may
      2  refused, as an impossible range is, or a KEY that names another reading
     """
     client.submit(run, a, b, range_m, reading, timeout)

@@ -3,7 +3,14 @@
 from collections import OrderedDict
 from typing import Generic, TypeVar
 
+from icestake.errors import LaterError
+
 _Refusal = TypeVar("_Refusal")
+
+
+def left_open(refusal: str) -> LaterError:
+    """A refusal speaks for one life of each stake and host. It settles no call that another life may have had."""
+    return LaterError(f"{refusal}. A stake restarted during this call, which may still be stored, so keep the key")
 
 
 class Refusals(Generic[_Refusal]):

@@ -4,6 +4,7 @@ import socket
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
@@ -69,3 +70,16 @@ def test_a_client_is_answered_though(tmp_path, trouble):
             loop.poll(0.01)
     with pytest.raises(UserError, match="this run has no stake 'nobody'"):
         asking.result()
+
+
+@pytest.mark.parametrize(("lives", "exit_code"), [([0, 5, 5], 3), ([5, 6], 75), ([5, 6, 5], 75)])
+def test_a_relayed_refusal_comes_whole_and_is_final_only_if_one_life_had_the_call(tmp_path, lives, exit_code):
+    share, replies = Share(make(tmp_path, line(2)), tmp_path), []
+    refusal = f"stake {'🧊' * 40!r}: reading {os.urandom(64).hex()!r} was not taken: {'it is full, ' * 20}so collect"
+    with closing(Loop()) as loop, closing(ControlServer(share, loop, None, SimpleNamespace(), tmp_path, print)) as desk:
+        desk._share, desk._network = Mock(host_of=[0, 1], index=0), Mock(silent_s=lambda _: 0.0)
+        for desk._network.life_of.return_value in lives:
+            desk._admit("call", Request(1, 0, 40.0, "tape"), replies.append)
+        desk._reply_there(0, *desk._tickets, {"refused": refusal, "exit_code": 3})
+        desk._relayed_back(1, desk._network.send.call_args.args[2])
+    assert [(reply["exit_code"], refusal in reply["refused"]) for reply in replies] == [(exit_code, True)]

@@ -32,7 +32,7 @@ from icestake.engines.host.idempotency.index import Meaning, meaning
 from icestake.engines.host.idempotency.quorum import Keys
 from icestake.engines.host.idempotency.store import MEMORY, Places
 from icestake.engines.host.pace import STALE_ROUNDS
-from icestake.engines.host.refusals import Refusals
+from icestake.engines.host.refusals import Refusals, left_open
 from icestake.engines.host.replication.commit import Acknowledgements
 from icestake.engines.host.share import Share
 from icestake.engines.host.transport.majority import Majority
@@ -55,7 +55,7 @@ _TICKET = struct.Struct("<Q")
 _REQUEST = struct.Struct("<QIId")  # ticket, stake, peer, range; then the key
 _LEAST_RANGE_M = -1.0  # real radios read a little below zero when they are close
 _MOST_RADIO_RANGES = 10
-_TEXT_LETTERS = 180  # so that any reply fits a packet
+_TEXT_BYTES = 900  # so that any reply fits a packet; a refusal with the longest key and ids has fewer
 _TOO_FEW_COPIES = (
     "both stakes have stored it, but no second machine has answered to keep a copy, or none in another rack, "
     "or a third is slow to; see `icestake status`"
@@ -98,6 +98,7 @@ class ControlServer:
         self._keyed: dict[str, set[int]] = {}  # the tickets of each key
         self._reminded_s: dict[int, float] = {}  # by ticket: when its submission last went to its stake
         self._unmirrored: dict[int, Reading] = {}  # by ticket
+        self._lives_asked: dict[int, set[int]] = {}  # by ticket: those of the stake's host, if that is another
         self._refusals = Refusals[Message](_MOST_REFUSALS)
         acks.on_submitted = self._acknowledged
         self._majority = network and Majority(network)
@@ -196,6 +197,7 @@ class ControlServer:
     def _forget(self, ticket: int) -> Reply:
         request, reply = self._tickets.pop(ticket)
         self._unmirrored.pop(ticket, None)
+        self._lives_asked.pop(ticket, None)
         self._reminded_s.pop(ticket, None)
         if request.key and (others := self._keyed.pop(request.key) - {ticket}):
             self._keyed[request.key] = others
@@ -276,6 +278,8 @@ class ControlServer:
         host = int(self._share.host_of[request.stake])
         if self._network and host != self._share.index:
             self._network.send(host, Kind.REQUEST, _REQUEST.pack(ticket, *request[:3]) + request.key.encode())
+            if life := self._network.life_of(host):
+                self._lives_asked.setdefault(ticket, set()).add(life)
             if self._network.silent_s(host) > _SILENT_S:
                 why = "was retired" if host in self._network.retired else "does not answer"
                 reply({"waiting": f"host {host} ({self._network.hosts[host]}), which runs the stake, {why}"})
@@ -338,12 +342,14 @@ class ControlServer:
 
     def _reply_there(self, host: int, ticket: int, message: Message) -> None:
         assert self._network
-        message = {name: part[:_TEXT_LETTERS] if isinstance(part, str) else part for name, part in message.items()}
+        message = {name: _shortened(part) if isinstance(part, str) else part for name, part in message.items()}
         text = json.dumps(self._paced(message), separators=(",", ":"), ensure_ascii=False)
         self._network.send(host, Kind.REPLY, _TICKET.pack(ticket) + zlib.compress(text.encode()))
 
     def _relayed_back(self, _: int, body: bytes) -> None:
         (ticket,), message = _TICKET.unpack_from(body), json.loads(zlib.decompress(body[_TICKET.size :]))
+        if "exit_code" in message and len(self._lives_asked.get(ticket, ())) > 1:  # a stake's refusal
+            message |= {"refused": str(left_open(message["refused"])), "exit_code": LaterError.exit_code}
         if "waiting" not in message:
             self._settle(ticket, message)
         elif held := self._tickets.get(ticket):
@@ -359,6 +365,10 @@ class ControlServer:
 
     def _address(self, row: int) -> int:
         return int(self._share.scenario.addresses[row])
+
+
+def _shortened(text: str) -> str:
+    return text.encode()[:_TEXT_BYTES].decode(errors="ignore")
 
 
 def _places(share: Share, network: Network | None, disks: Path) -> Places:

@@ -6,6 +6,7 @@ import signal
 import time
 from collections import Counter
 from contextlib import closing
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Protocol
 
@@ -13,8 +14,9 @@ from icestake.engines.backhaul import Backhaul
 from icestake.engines.host import system
 from icestake.engines.host.channel import Channel, Loop
 from icestake.engines.host.forkserver.zygote import Nursery
+from icestake.engines.host.refusals import left_open
 from icestake.engines.host.replication.restore_queue import RestoreQueue
-from icestake.errors import CollectFirstError, LaterError, UserError
+from icestake.errors import LaterError, OpenOutcomeError, UserError
 from icestake.record.alarms import AlarmLog
 from icestake.stake.ledger.disk import DiskError
 from icestake.stake.ledger.ledger import Ledger
@@ -28,6 +30,12 @@ Row = tuple[Any, ...]
 _HALF_FULL = 0.5  # with less, what came back and what comes before the next regular collection both fit
 _MOST_CALLS = 1024  # that are remembered; far more than wait on one stake at a time
 HUNG_S, _HUNG_WAKES = 30.0, 3  # a stake that sleeps for so long in the middle of a wake is restarted
+
+
+@dataclass
+class _Call:
+    pid: int  # of the process that first got the submission
+    was_offered: bool = False
 
 
 class Collector(Protocol):
@@ -84,7 +92,7 @@ class StakeHandle:
         self._is_restoring = False
         self._has_regained, self._fill = False, 0.0
         self._is_stopping = False
-        self._first_asked: dict[int, int] = {}  # by the ticket of a submission: the process that first got it
+        self._calls: dict[int, _Call] = {}  # by ticket
         self._last_words = ""
         self._asleep: list[float] = []  # when it was found so, at each of the wakes that it has missed in a row
 
@@ -185,9 +193,9 @@ class StakeHandle:
         self.send("relay", now_s, arrivals_s, payloads, self._clock.timer_s(self._booted_s, self._told_s))
 
     def submit(self, ticket: int, t_s: float, key: str, peer: int, range_m: float) -> None:
-        self._first_asked.setdefault(ticket, self.pid)
-        if len(self._first_asked) > _MOST_CALLS:
-            del self._first_asked[next(iter(self._first_asked))]
+        self._calls[ticket] = self._calls.pop(ticket, _Call(self.pid))
+        if len(self._calls) > _MOST_CALLS:
+            del self._calls[next(iter(self._calls))]
         self.send("submit", ticket, self._tell(t_s), key, peer, range_m)
 
     def absence(self) -> str:
@@ -238,9 +246,12 @@ class StakeHandle:
         self._home.answered(self, ticket, estimate, details)
 
     def submitted(self, ticket: int, reading: Row | None, is_answered: bool, refusal: UserError | None) -> None:
-        """A stake that restarted during the call may have lost its disk, and so all word of what it had offered."""
-        if isinstance(refusal, CollectFirstError) and self._first_asked.get(ticket, self.pid) != self.pid:
-            refusal = LaterError(f"{refusal}; it has restarted meanwhile, so keep the key")
+        """An end that restarted during the call may have lost its disk, and so all word of what was offered."""
+        call = self._calls.get(ticket, _Call(pid=0))
+        call.was_offered |= refusal is None
+        is_open = call.pid != self.pid or (call.was_offered and isinstance(refusal, OpenOutcomeError))
+        if is_open and refusal and not isinstance(refusal, LaterError):
+            refusal = left_open(str(refusal))
         self._home.answer("submitted", ticket, self._told_s, reading, is_answered, refusal)
 
     def restored(self, is_done: bool, has_gained: bool) -> None:
