@@ -18,7 +18,7 @@ from icestake.stake.uplink.reporter import Reporter
 from icestake.stake.uplink.seals import sealed
 from icestake.storage.memory import MemoryDisk
 from icestake.world.scenario import load_scenario
-from tests.office.desk import ESTIMATE, START, B
+from tests.office.desk import ESTIMATE, START, B, parcel
 
 OWN = address("s2")
 READINGS = [Reading(OWN, B, 600.0, 44.0), Reading(B, OWN, 900.0, 44.5)]
@@ -47,7 +47,7 @@ class Node:
         return self.reporter.speak(now_s, Output(**blank), self.ledger)
 
 
-@pytest.mark.parametrize("giver", ["the office", "a bare hash", "a stolen stake"])
+@pytest.mark.parametrize("giver", ["the office", "a bare hash", "a stolen stake", "a false release"])
 def test_a_provisioned_stake_believes_only_the_offices_receipts(desk, fleet, giver):
     gateway, stake, heard = Node(fleet, "s0"), Node(fleet, "s2", READINGS), []
     label = Label.of(gateway.config.told)._replace(office_key=gateway.config.office_key)
@@ -61,8 +61,11 @@ def test_a_provisioned_stake_believes_only_the_offices_receipts(desk, fleet, giv
             assert desk.take("west").exit_code == 0 and len(desk.held()) == 2
             forged = [sealed(code, gateway.config.told.receipt_key) for code in codes]
             given = {"the office": spool.new_receipts(), "a bare hash": codes, "a stolen stake": forged}
-            gateway.reporter.take_receipts(given[giver])
-    assert len(stake.ledger.uncollected()[0]) == (0 if giver == "the office" else 2)
+            gateway.reporter.take_receipts(given.get(giver, []))
+            for each in READINGS if giver == "a false release" else ():
+                gateway.reporter._relay.release(parcel([each]))
+    left = {"the office": [], "a false release": READINGS[:1]}  # the other's taker still protects it
+    assert stake.ledger.uncollected()[0] == left.get(giver, READINGS)
 
 
 def test_a_replacement_gets_its_own_key_and_a_copy_of_anothers_file_uses_none(fleet):

@@ -300,11 +300,15 @@ class Reporter:
                 self._take_answer(receipt)
         for parcel in released:
             with suppress(ValueError):
-                self._safe += [each for each in parcels.unpack_readings(parcel) if self._own in each[:2]]
+                self._safe += filter(self._may_be_released, parcels.unpack_readings(parcel))
         if self._safe and self._rounds.number // MARK_ROUNDS > self._marked // MARK_ROUNDS:
             ledger.collected(b"".join(map(mark_of, self._safe)))  # if the disk fails, they are sent again
             self._safe = []
         self._marked = self._rounds.number
+
+    def _may_be_released(self, reading: Reading) -> bool:
+        """A neighbour's word has no seal, so a stake with a key does not take it for what it took itself."""
+        return self._own == reading.b or (self._own == reading.a and not self._key)
 
     def _take_answer(self, receipt: bytes) -> None:
         """If it is one to an audit. Receipts that are on their way may be from before the office's loss."""
