@@ -4,7 +4,7 @@ from unittest.mock import patch
 
 import pytest
 
-from icestake.errors import CollectFirstError, LaterError
+from icestake.errors import CollectFirstError, LaterError, OpenOutcomeError
 from icestake.stake.ledger.disk import Changes
 from icestake.stake.ports import Reading, address
 from icestake.storage.memory import MemoryDisk
@@ -112,8 +112,9 @@ def test_a_refusal_says_that_the_outcome_is_open_if_an_earlier_life_of_the_other
     net.restart(peer, fill(MemoryDisk(peer.name), peer))
     net.run(80)
     for key, words in (("tape", "^collect first; the outcome .* is open"), ("another", "was not taken")):
-        with pytest.raises(CollectFirstError, match=words):
+        with pytest.raises(CollectFirstError, match=words) as refusal:
             net.submit(asker, key, peer, 40.0)
+        assert (refusal.type is OpenOutcomeError) == (key == "tape")
 
 
 def test_a_full_log_is_refilled_in_50_rounds_though_its_link_has_got_worse():

@@ -7,7 +7,7 @@ import math
 from collections.abc import Iterable
 from itertools import accumulate
 
-from icestake.errors import CollectFirstError, LaterError, UserError
+from icestake.errors import CollectFirstError, LaterError, OpenOutcomeError, UserError
 from icestake.stake.ledger.backlog import Load
 from icestake.stake.ledger.capacity import FIRST_HOUR_S, REFILL_ROUNDS, Means
 from icestake.stake.ledger.disk import Entry, log_order
@@ -104,7 +104,7 @@ class Admission:
             if reading.key in self._unsettled and not isinstance(error, LaterError):
                 raise LaterError(f"{error}; an earlier offer of it may still be stored, so keep its key") from error
             if reading.key in self._in_doubt and isinstance(error, CollectFirstError):
-                raise CollectFirstError(
+                raise OpenOutcomeError(
                     "collect first; the outcome of an earlier offer is open, since the other stake restarted while it "
                     "was on its way. Repeat this reading only under the same key"
                 ) from error
