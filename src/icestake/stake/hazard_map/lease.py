@@ -36,6 +36,7 @@ AIR_SHARE = 0.1  # where frames collide, a crowd whose pulses would take more of
 NEEDED_NATS = 4.8  # at each listener, which is three missed frames on the default radio
 SPARE_ROUNDS, SPARE_ROUNDS_A_HOP = 0.65, 0.35  # of those that `check` allows, after pooling and relaying
 ANSWERING_ROUNDS = 0.5, 2.5  # until a neighbour has answered the call: at once, or from a radio that sleeps
+WAKING_ROUNDS = 3.5  # stakes that slept all send in one window for so long, and the horizon has yet to reach them
 CALM_ROUNDS = 12  # since it last needed its bytes. On a lossy radio, a stake settles and stirs by turns
 WATCHED_STRANGERS = 12  # in a crowd, beside its peers: those whose tags are nearest to its own
 CHECK_LINKS = 0x80  # beside a pulse's rounds: several of the sender's links can no longer be ranged
@@ -111,6 +112,8 @@ class Lease(Listener):
         self._largest_crowd = fitting if radio.collisions else math.inf
         self._spoke_s = self._busy_s = self._reviewed_until_s = -math.inf
         self._answering_s = ANSWERING_ROUNDS[model.sheet.power is not None] * model.round_s
+        self._waking_s = WAKING_ROUNDS * model.round_s * (radio.collisions and model.sheet.power is not None)
+        self._awake_s = -math.inf  # until then more frames would only collide together
         self._peak_rounds = 0
         self.can_promise = True
         self._kept_frames, self._kept_until_s = 0, -math.inf  # it sends so many until then, whatever it promises
@@ -144,7 +147,8 @@ class Lease(Listener):
         spare_rounds = SPARE_ROUNDS + SPARE_ROUNDS_A_HOP * (ASKED_ROUNDS - self._peak_rounds)
         needed = NEEDED_NATS / -math.log(self.silence.loss) / spare_rounds
         room = self._largest_crowd / max(len(known), 1)
-        is_more = is_calm and needed * self.period_s > self._round_s
+        self._awake_s = self._awake_s if was_held else now_s + self._waking_s
+        is_more = is_calm and now_s >= self._awake_s and needed * self.period_s > self._round_s
         count = int(min(math.ceil(needed), self._most_frames, room)) * is_more
         can_promise = room == math.inf or not self._neighbours.crowded or (is_calm and room >= 1)
         if was_held and (count < self.frames or can_promise < self.can_promise):
