@@ -376,8 +376,43 @@ def test_a_stake_that_loses_every_copy_of_its_notice_while_cut_off_keeps_the_set
     assert converse(clock, 1, Updates(load, clock)) == [{BOUND: 6}]
 
 
-def test_the_office_judges_by_the_worst_radios_that_stakes_were_told_of(fleet):
+def test_the_office_judges_by_the_worst_radios_that_stakes_were_told_of(fleet, monkeypatch):
+    clock = Clock()
+    monkeypatch.setattr("icestake.fleet.settings.Clock", lambda *_: clock)
     for changes in ["radio.range_m=70", "ranging.sigma_m=0.5"], ["radio.range_m=120", "ranging.sigma_m=0.1"]:
+        clock.t_s += 2 * 86400
         assert settings(fleet, *changes, "--collected").exit_code == 0
     sheet = load_scenario(fleet / "scenario.toml").sheet
     assert (sheet.link_range_m, sheet.radio.range_m, sheet.ranging.sigma_m) == (70, 120, 0.5)
+
+
+def offices(fleet):
+    sheet = load_scenario(fleet / "scenario.toml").sheet
+    return sheet.terrain.max_speed_m_per_day, sheet.radio.range_m, sheet.ranging.sigma_m, sheet.link_range_m
+
+
+@pytest.mark.parametrize("next_changes", [[], ["gps.interval_s=300"]])
+def test_a_notice_that_never_came_into_force_leaves_the_office_as_it_was(fleet, next_changes):
+    before, changes = offices(fleet), [f"{BOUND}=30", "radio.range_m=120", "ranging.sigma_m=2", "ranging.range_m=70"]
+    assert settings(fleet, *changes, "--collected").exit_code == 0 and offices(fleet) == (30, 120, 2, 70)
+    assert settings(fleet, *next_changes).exit_code == 0 and offices(fleet) == before
+
+
+def test_calling_a_notice_off_keeps_what_stakes_once_ran_on(fleet, monkeypatch):
+    clock = Clock()
+    monkeypatch.setattr("icestake.fleet.settings.Clock", lambda *_: clock)
+    for clock.t_s, changes in (1e5, [f"{BOUND}=6"]), (3e5, [f"{BOUND}=4"]), (5e5, [f"{BOUND}=9"]), (5e5, []):
+        assert settings(fleet, *changes).exit_code == 0
+    assert offices(fleet)[0] == 6
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        *("radio.range_m=0.09", "radio.range_m=9", "radio.range_m=90000", "ranging.range_m=8", "ranging.sigma_m=0"),
+        *("ranging.exchange_bytes=1000", "ranging.exchange_bytes=160", "gps.sigma_m=500", "gps.interval_s=600000"),
+    ],
+)
+def test_a_slip_of_a_unit_or_a_digit_is_not_signed(fleet, change):
+    result = settings(fleet, change, "--collected")
+    assert result.exit_code == 2 and change.partition("=")[0] in result.output and not list(fleet.glob("*.notice"))

@@ -3,13 +3,13 @@
 import fcntl
 import math
 import re
-import tomllib
+from collections.abc import Sequence
+from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from itertools import permutations
 from pathlib import Path
 
 import numpy as np
-import tomli_w
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from icestake.engines.device.clock import Clock
@@ -18,8 +18,10 @@ from icestake.engines.device.notice import MOST_BYTES, NONE, RELEASE, SUFFIX, Ch
 from icestake.engines.device.refill import means_for
 from icestake.errors import UserError
 from icestake.files import listed, write_whole
-from icestake.fleet.provision import PROVISIONED, STAKE_FILE
+from icestake.fleet.office_sheet import tell_office
+from icestake.fleet.provision import STAKE_FILE
 from icestake.fleet.rounds import obstacle
+from icestake.fleet.slips import refuse_slips
 from icestake.office.authority import KEY_FILE
 from icestake.stake.ports import DataSheet, StakeConfig
 from icestake.stake.radio import air
@@ -46,18 +48,22 @@ def issue(fleet: Path, changes: Changes, at: datetime | timedelta, is_collected:
     with (fleet / KEY_FILE).open("rb") as key_file:
         fcntl.flock(key_file, fcntl.LOCK_EX)
         key, public = _key(key_file.read(), config.office_key, fleet), bytes.fromhex(config.office_key or "")
-        last = _newest(fleet, public)
+        last = max(earlier := _notices(fleet, public), key=lambda each: each.rank, default=NONE)
         before = last.changes_at(max(now_s, 0) if changes else now_s)
         after = before | changes
-        _refuse_harm(config.told, changed := _told(sample, after), fleet)
+        changed = _told(sample, after)
+        if changes:
+            _refuse_harm(config.told, changed, fleet)
         if at_s > 0 and not is_collected:
             _refuse_stranding(_told(sample, before), changed)
         notice = sign(last.number + 1, max(round(at_s), 0), before, after, key, last.lineage)
         if len(notice.signed) > MOST_BYTES:
             raise UserError(f"so many changes take {len(notice.signed)} bytes, and a notice holds {MOST_BYTES}")
+        told, called_off = (_sheets(sample, fate) for fate in _fates([*earlier, notice]))
         try:
-            _tell_office(fleet / SCENARIO_FILE, changed.sheet)
+            tell_office(fleet / SCENARIO_FILE, told, [])  # nothing is called off until the notice is there
             write_whole(path := fleet / f"settings-{notice.number:04d}{SUFFIX}", notice.signed)
+            tell_office(fleet / SCENARIO_FILE, told, called_off)
         except OSError as error:
             raise UserError(f"cannot write to {fleet}: {error.strerror}") from error
     return path, notice
@@ -65,6 +71,15 @@ def issue(fleet: Path, changes: Changes, at: datetime | timedelta, is_collected:
 
 def _told(sample: Path, changes: Changes) -> StakeConfig:
     return load_config(sample, {name: value for name, value in changes.items() if name != RELEASE}).told
+
+
+def _sheets(sample: Path, settings: Sequence[Changes]) -> list[DataSheet]:
+    """Without those that no stake could take."""
+    sheets = []
+    for changes in settings:
+        with suppress(UserError):
+            sheets.append(_told(sample, changes).sheet)
+    return sheets
 
 
 def _refuse_stranding(now: StakeConfig, changed: StakeConfig) -> None:
@@ -92,6 +107,7 @@ def _refuse_harm(first: StakeConfig, changed: StakeConfig, fleet: Path) -> None:
             f"that leaves a stake {left:.0f} bytes a round, which is too few to pass on a notice that takes it back. "
             "Check radio.budget_bytes_per_hour and radio.bandwidth_bps"
         )
+    refuse_slips(first.sheet, changed.sheet, stakes.xy)
     if (why := obstacle(changed, stakes.xy)) and not obstacle(first, stakes.xy):
         raise UserError(f"after that, {why}")
 
@@ -113,7 +129,7 @@ def _key(digits: bytes, public: str | None, fleet: Path) -> Ed25519PrivateKey:
     return key
 
 
-def _newest(fleet: Path, public: bytes) -> Notice:
+def _notices(fleet: Path, public: bytes) -> list[Notice]:
     notices = {path: _read(path, public) for path in listed(fleet, f"*{SUFFIX}")}
     for (path, notice), (other_path, other) in permutations(notices.items(), 2):
         if notice != other and notice.forks_from(other):
@@ -121,7 +137,7 @@ def _newest(fleet: Path, public: bytes) -> Notice:
                 f"{path} and {other_path.name} were signed in different copies of this folder. "
                 "Keep only the notice that the stakes hold, which is in each one's data folder"
             )
-    return max(notices.values(), key=lambda each: each.rank, default=NONE)
+    return list(notices.values())
 
 
 def _read(path: Path, public: bytes) -> Notice:
@@ -131,18 +147,9 @@ def _read(path: Path, public: bytes) -> Notice:
         raise UserError(f"{path}: {error}; put back a copy, such as any stake's") from error
 
 
-def _tell_office(path: Path, new: DataSheet) -> None:
-    """The office judges a whole season by its scenario, so that must allow for all that stakes were ever told."""
-    old, document = load_scenario(path, as_run=True).sheet, tomllib.loads(read_bytes(path).decode("utf-8-sig"))
-    highest = ("terrain", "max_speed_m_per_day"), ("radio", "range_m"), ("ranging", "sigma_m")
-    values = {
-        (table, key): value
-        for table, key in highest
-        if (value := getattr(getattr(new, table), key)) > getattr(getattr(old, table), key)
-    }
-    if new.link_range_m != old.link_range_m:
-        values["ranging", "range_m"] = min(old.link_range_m, new.link_range_m)
-    for (table, key), value in values.items():
-        document.setdefault("datasheet", {}).setdefault(table, {})[key] = float(value)
-    if values:
-        write_whole(path, PROVISIONED + tomli_w.dumps(document).encode())
+def _fates(notices: Sequence[Notice]) -> tuple[list[Changes], list[Changes]]:
+    """The settings that came or will come into force, and the others. The newest notice is last."""
+    told = [{}, *(each.before for each in notices if each.at_s > 0), notices[-1].after]
+    numbers = {each.number for each in notices}
+    told += [each.after for each in notices if each.number + 1 not in numbers]  # only its successor could say
+    return told, [each.after for each in notices if each.after not in told]

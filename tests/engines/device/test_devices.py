@@ -325,6 +325,14 @@ def test_a_radios_answers_are_counted_through_lost_lines_and_resets(cable, port,
     assert heard(cable, 3)[1:] == [["ALLOW", "4"], ["ALLOW", "10"]] and not radio.hides_answers
 
 
+def test_a_stake_whose_answers_are_free_lifts_the_limit_that_its_radio_was_left_with(cable, port, path):
+    path.write_text(path.read_text() + "[ranging]\nanswer_bytes = 0")
+    radio = Radio(port, load_config(path).told, Timer())
+    radio.allow(0)
+    radio.ask_ranges([7])
+    assert heard(cable, 1)[0] == ["ALLOW", "65535"]
+
+
 def test_with_a_radio_that_does_not_count_its_answers_the_asker_pays_for_both_ends(port, path):
     radio = Radio(port, costly_answers(path), Timer())
     radio.ask_ranges([7, 8])

@@ -19,6 +19,7 @@ from icestake.stake.radio.answers import LATE_ANSWERS
 HOUR_S = 3600.0
 MOST_FRAMES = 4096  # kept for one wake
 MOST_VOLTS = 1000.0
+NO_LIMIT = 65535  # answers. A radio keeps the last limit that it was given, also through a change of settings
 MOST_UNCOUNTED = 3  # lines of `ALLOW` without any count, after which a radio is given an address that nobody ranges
 MOST_OVERTAKING = 256  # counts of answers that may arrive ahead of an earlier one
 
@@ -119,7 +120,7 @@ class Radio:
         if each_bytes := self._sheet.ranging.answer_bytes:
             self._allowed = max(min(answers, self.meter.left_bytes(self._clock.timer_s()) // each_bytes), 0)
             self._untold, self._allowances = self._untold + self._allowed, self._allowances + 1
-            self.port.write(pack("ALLOW", self._allowed))
+        self.port.write(pack("ALLOW", self._allowed if each_bytes else NO_LIMIT))
 
     def greet(self) -> None:
         """Tells a radio that may have been reset who it is. One that stalled must not get a backlog to send."""
