@@ -1,4 +1,4 @@
-"""The readings in what crews bring back: a stake's disk, or a list from `icestake stake --collect`."""
+"""The readings in what crews bring back: a stake's disk, a list, or what a host or a sim has saved."""
 
 import json
 import re
@@ -9,20 +9,19 @@ from pathlib import Path
 from typing import Any
 
 from icestake.errors import UserError
+from icestake.files import readable_bytes
+from icestake.office.belonging import Belonging
 from icestake.stake.ledger.disk import DERIVED_ID, reading_id
 from icestake.stake.ports import Reading, address
+from icestake.storage.ack_log import stretches, without_notes
 from icestake.storage.fetched_disk import read_fetched
+from icestake.storage.holdings import read_dump
 from icestake.storage.lists import read_list
 from icestake.world.scenario import Scenario
 from icestake.world.settings import designation_of
 
 _ADDRESS = re.compile(r"[0-9a-f]{12}")
 _MEASURED = re.compile(rf"({DERIVED_ID.pattern})(@[0-9.e+-]+)?")  # see `name_apart`
-
-
-def refuse_other_survey(path: Path, theirs: str, scenario: Scenario) -> None:
-    if theirs != scenario.designation:
-        raise UserError(f"{path} is of the survey {theirs!r}, not {scenario.designation!r} (survey, start and crs)")
 
 
 def surveys_of(marks: Iterable[bytes], name_now: str | None) -> list[str]:
@@ -35,28 +34,47 @@ def surveys_of(marks: Iterable[bytes], name_now: str | None) -> list[str]:
     return surveys
 
 
-def read_stake_disk(path: Path, scenario: Scenario, is_ours: bool, problems: list[str]) -> list[Reading]:
-    """Of any format. `is_ours` is the user's word, which counts if the disk names no survey."""
+def read_stake_disk(path: Path, scenario: Scenario, belonging: Belonging, problems: list[str]) -> list[Reading]:
+    """Of any format."""
     readings, marks, problem = read_fetched(path)
     for theirs in (surveys := surveys_of(marks, scenario.survey)):
-        refuse_other_survey(path, theirs, scenario)
+        belonging.refuse_other(path, theirs)
     if not (surveys or readings):
         raise UserError(f"{path} gives no readings and no survey ({problem or 'was its -wal file left behind?'})")
-    if not (surveys or is_ours):
-        raise _unnamed(path, f" that can be read ({problem})" if problem else "")
+    if not surveys:
+        belonging.refuse_unmarked(path, f" that can be read ({problem})" if problem else "")
     if problem:
         problems.append(f"{path} cannot be read whole ({problem}); its {len(readings):,} sound readings were taken")
     return readings
 
 
-def read_crew_list(path: Path, scenario: Scenario, is_ours: bool, problems: list[str]) -> list[Reading]:
-    """Likewise. A measured reading's id must agree with its ends and its time."""
+def read_saved_disks(path: Path, scenario: Scenario, belonging: Belonging, problems: list[str]) -> list[Reading]:
+    if readings := read_dump(path, problems):
+        belonging.refuse_unmarked(path)
+    return readings
+
+
+def read_host_log(path: Path, scenario: Scenario, belonging: Belonging, problems: list[str]) -> list[Reading]:
+    content, end, readings = readable_bytes(path), 0, []
+    is_whole = True
+    for start, entries in stretches(content):
+        is_whole, end = is_whole and start == end, start + (entries[-1][0] if entries else 0)
+        readings += [each.reading for each in without_notes(entries)]
+    if readings:
+        belonging.refuse_unmarked(path)
+    if not is_whole or any(content[end:]):
+        problems.append(f"{path} is damaged or cut short; its {len(readings):,} sound readings were taken")
+    return readings
+
+
+def read_crew_list(path: Path, scenario: Scenario, belonging: Belonging, problems: list[str]) -> list[Reading]:
+    """A measured reading's id must agree with its ends and its time."""
     rows, unsound, is_whole = read_list(path)
-    if rows and "survey" not in rows[0] and not is_ours:
-        raise _unnamed(path)
-    ours = [row for row in rows if row.get("survey", scenario.designation) == scenario.designation]
+    if rows and "survey" not in rows[0]:
+        belonging.refuse_unmarked(path)
+    ours = [row for row in rows if belonging.takes(row.get("survey", scenario.designation))]
     if rows and not ours:
-        refuse_other_survey(path, rows[0]["survey"], scenario)
+        belonging.refuse_other(path, rows[0]["survey"])
     if count := len(rows) - len(ours):
         problems.append(f"{path} has {count:,} rows of another survey; the others were taken")
     readings = [reading for row in ours if (reading := _reading(row, scenario.stakes.index))]
@@ -70,10 +88,6 @@ def read_crew_list(path: Path, scenario: Scenario, is_ours: bool, problems: list
     elif not is_whole:
         problems.append(f"{path} lacks some of the rows that it was written with; the others were taken")
     return readings
-
-
-def _unnamed(path: Path, why: str = "") -> UserError:
-    return UserError(f"{path} names no survey{why}. If it is of this one, give it or its folder as --of-this-survey")
 
 
 def _reading(row: dict[str, Any], ids: Container[str]) -> Reading | None:

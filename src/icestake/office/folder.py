@@ -14,11 +14,13 @@ import tomli_w
 
 from icestake.errors import UserError
 from icestake.files import make_folder, write_whole
+from icestake.office.belonging import gains_a_name
 from icestake.office.intake import TABLES
 from icestake.office.tables import Tables
 from icestake.record.office_parts import (
     ENGINE,
     FORMAT,
+    LOCK_FILE,
     Count,
     is_office,
     left_over,
@@ -30,6 +32,7 @@ from icestake.world.run_folder import RUN_FILE, SCENARIO_FOLDER, VERSION, load_r
 from icestake.world.scenario import SCENARIO_FILE, Scenario
 from icestake.world.tables import stakes_csv
 
+_UNNAMED_FILE = "was-unnamed.txt"  # what the survey was called before it had a name
 _TRUTH = "seed", "fault", "collection", "handheld", "crevasse"  # keys of a scenario that an office cannot know
 
 
@@ -43,6 +46,8 @@ def open_office(out: Path, scenario: Scenario, is_real: bool = False) -> None:
         before = read_run(out) if (out / RUN_FILE).exists() else {}
         if before:
             _refuse_other(out, scenario)
+            if (former_name := load_run_scenario(out).designation) != scenario.designation:
+                write_whole(out / _UNNAMED_FILE, f"{former_name}\n".encode())
         elif taken := [name for name in (*TABLES, "disks") if (out / name).exists()]:
             raise UserError(f"{out} has {taken[0]}/ but no {RUN_FILE}; put that file back, or choose another --out")
         elif theirs := [path for path, content in files.items() if path.exists() and path.read_bytes() != content]:
@@ -65,6 +70,10 @@ def open_office(out: Path, scenario: Scenario, is_real: bool = False) -> None:
                 write_whole(path, content)
 
 
+def was_unnamed(out: Path) -> bool:
+    return (out / _UNNAMED_FILE).exists()
+
+
 @contextmanager
 def adding(out: Path, known: Iterable[Count] = ()) -> Iterator[Tables]:
     """The rows are synced once it is left. The folder is `known` to have had those counts."""
@@ -78,7 +87,7 @@ def locked(out: Path) -> Iterator[None]:
     """One writer at a time. The kernel holds the lock, so a kill leaves none behind."""
     try:
         make_folder(out)
-        with (out / ".writing").open("ab") as file:
+        with (out / LOCK_FILE).open("ab") as file:
             fcntl.flock(file, fcntl.LOCK_EX)
             yield
     except OSError as error:
@@ -89,7 +98,12 @@ def _refuse_other(out: Path, scenario: Scenario) -> None:
     if not is_office(out):
         raise UserError(f"{out} holds a simulated run, not an office's record; choose another --out")
     held = load_run_scenario(out)
-    if held.designation != scenario.designation:
+    if gains_a_name(scenario.designation, held.designation):
+        raise UserError(
+            f'{out} is of the survey {held.designation!r}; put survey = "{held.survey}" in {scenario.name} too, '
+            "or choose another --out"
+        )
+    if held.designation != scenario.designation and not _is_newly_named(held, scenario):
         raise UserError(
             f"{out} is of the survey {held.designation!r}, and {scenario.name} of {scenario.designation!r} "
             "(survey, start and crs); choose another --out"
@@ -98,6 +112,12 @@ def _refuse_other(out: Path, scenario: Scenario) -> None:
         raise UserError(f"{scenario.name} lacks the stake {gone[0]!r}, which {out} has. A lost stake stays listed")
     for problem in shortfalls(out, (each for each in read_counts(out) if not (out / each.part).exists())).values():
         raise UserError(problem)
+
+
+def _is_newly_named(held: Scenario, scenario: Scenario) -> bool:
+    """Another survey may have the same start, CRS and ids, but not the same waypoints."""
+    now, then = ({*zip(each.stakes.ids, map(tuple, each.stakes.xy.round()), strict=True)} for each in (scenario, held))
+    return gains_a_name(held.designation, scenario.designation) and bool(now & then)
 
 
 def _without_truth(scenario: Scenario) -> dict[str, bytes]:

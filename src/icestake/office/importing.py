@@ -17,8 +17,9 @@ from icestake.errors import UserError, noted_in
 from icestake.files import listed, readable_bytes, write_whole
 from icestake.office import spool
 from icestake.office.authority import Authority, NotTheOfficeError, with_seals
-from icestake.office.fetched import read_crew_list, read_stake_disk, refuse_other_survey
-from icestake.office.folder import adding, locked, open_office
+from icestake.office.belonging import Belonging
+from icestake.office.fetched import read_crew_list, read_host_log, read_saved_disks, read_stake_disk
+from icestake.office.folder import adding, locked, open_office, was_unnamed
 from icestake.office.intake import TABLES, Intake
 from icestake.office.sources import Kind, find_sources
 from icestake.office.tables import Tables, read_part
@@ -78,7 +79,7 @@ class _Import:
         self.offices: list[Path] = []
         self._done, self.counts = _done(out)
         self.authority, self.newest_s = Authority(Path(scenario.name).resolve(), out), -math.inf  # at a gateway
-        self._is_real = False
+        self._is_real, self._was_unnamed = False, was_unnamed(out)
         self._due: dict[Path, tuple[int, bytes]] = {}  # receipts: their count and their text
         self._givers: list[tuple[Path, list[Reading]]] = []  # of the intake's readings
 
@@ -93,8 +94,9 @@ class _Import:
             elif kind == Kind.PARCELS:
                 self._read_parcels(path)
             else:
-                read = read_crew_list if kind == Kind.LIST else read_stake_disk
-                intake.add_readings(read(path, self._scenario, path.resolve() in self._ours, self._problems))
+                others = {Kind.LIST: read_crew_list, Kind.DUMP: read_saved_disks, Kind.HOST_LOG: read_host_log}
+                read = others.get(kind, read_stake_disk)
+                intake.add_readings(read(path, self._scenario, self._belonging(path), self._problems))
                 self.files += 1
         except OSError as error:
             raise UserError(f"{path} cannot be read: {error.strerror}") from error
@@ -137,6 +139,9 @@ class _Import:
                 self._problems.append(f"{path} was taken, but its receipts cannot be written: {error.strerror}")
         self.intake, self._due, self._givers = Intake(self._ids, self.intake.misdated), {}, []
 
+    def _belonging(self, path: Path) -> Belonging:
+        return Belonging(self._scenario.designation, self._was_unnamed, path.resolve() in self._ours)
+
     def _name_conflicts(self, path: Path, ids: list[str]) -> None:
         if ids:
             self._problems.append(
@@ -155,7 +160,7 @@ class _Import:
         label, arrivals, self.intake.unreadable = spool.read_spool(path, content)
         if label is None:
             return
-        refuse_other_survey(path, label.survey, self._scenario)
+        self._belonging(path).refuse_other(path, label.survey)
         if spool.MISDATED in path.suffixes:  # the times in it are wrong, but a reading is the same on every disk
             arrivals = [each._replace(received_s=None) for each in arrivals if each.parcel[:1] == bytes((READINGS,))]
         start = self._scenario.start
@@ -176,7 +181,7 @@ class _Import:
         self.files += 1
 
     def _read_office(self, path: Path) -> None:
-        refuse_other_survey(path, load_run_scenario(path).designation, self._scenario)
+        self._belonging(path).refuse_other(path, load_run_scenario(path).designation)
         self._is_real |= read_run(path)["is_real"]
         self.offices.append(path)
         self._problems += (flaws := flaws_of(path))

@@ -31,7 +31,7 @@ from icestake.storage.salvage import named_owner, salvage
 
 __all__ = ["HELD", "MIRRORED", "Holdings", "disk_folder", "dump_disks", "held_table", "not_in", "read_holdings"]
 
-DUMP_VERSION = 1
+DUMP_KEY, DUMP_VERSION = b"icestake_disks", 1
 _READING = pa.struct(
     [
         *((name, pa.int64()) for name in ("a", "b")),
@@ -45,7 +45,7 @@ _SINGLE = {"count": 1, "lead_s": 0.0, "lag_s": 0.0}  # for a dump that has no su
 # A row for each disk, empty ones too. `problem` says why a disk could not be read whole.
 _DUMP = pa.schema(
     [("owner", pa.int64()), ("readings", pa.list_(_READING)), ("problem", pa.string())],
-    metadata={"icestake_disks": str(DUMP_VERSION)},
+    metadata={DUMP_KEY: str(DUMP_VERSION)},
 )
 _SAME = ["reading", "low", "high", "range_m"]
 _DISKS_PER_BATCH, _ROWS_PER_BATCH = 500, 10_000
@@ -104,6 +104,20 @@ def dump_disks(run: Path, name: str, disks: Iterable[Contents | Path]) -> None:
                 group, readings = [], 0
         if group:
             writer.write_table(pa.concat_tables(group))
+
+
+def read_dump(path: Path, problems: list[str]) -> list[Reading]:
+    """All that its disks hold. Damage costs only the row groups that it is in."""
+    readings: dict[Reading, None] = {}
+    with parquet.reading(path) as file:
+        groups = file.num_row_groups
+    for group in range(groups):
+        with noted_in(problems):
+            for disk in (row for disks in _dump_groups(path, [group]) for row in disks.to_pylist()):
+                readings |= dict.fromkeys(Reading(**each) for each in disk["readings"])
+                if disk["problem"]:
+                    problems.append(f"{path} was made of a disk that could not be read whole ({disk['problem']})")
+    return list(readings)
 
 
 def read_holdings(
@@ -336,7 +350,7 @@ def _read_dumps(paths: Sequence[Path], damage: list[str] | None) -> pa.Table:
 
 def _dump_groups(path: Path, only: Sequence[int] = ()) -> Iterator[pa.Table]:
     with parquet.reading(path) as file:
-        version = int((file.schema_arrow.metadata or {}).get(b"icestake_disks", 0))
+        version = int((file.schema_arrow.metadata or {}).get(DUMP_KEY, 0))
         if version != DUMP_VERSION:
             raise UserError(f"{path} has disk dump format {version}, but this icestake reads {DUMP_VERSION}")
         for group in only or range(file.num_row_groups):
