@@ -1,8 +1,6 @@
 """How old the office's news of each stake is, and when it is too old to count."""
 
 from collections import Counter
-from collections.abc import Sequence
-from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -11,8 +9,8 @@ from scipy.sparse.csgraph import connected_components
 from scipy.spatial import cKDTree
 
 from icestake.office.intake import TABLES
-from icestake.office.tables import read_parts
 from icestake.record.alarms import standing_alarms
+from icestake.record.reader import Record
 from icestake.record.run import Run
 from icestake.stake.ports import DAY_S
 from icestake.stake.uplink.renewals import TRIP_ROUNDS, lease_s, name_of
@@ -27,12 +25,12 @@ def _unread_s(round_s: float) -> float:
 
 
 class News:
-    def __init__(self, offices: Sequence[Path], run: Run) -> None:
+    def __init__(self, _: object, run: Run) -> None:
         record, self._run = run.record, run
-        reports, renewed = (_rows(offices, "estimates", _COLUMNS, stem) for stem in ("day", "renewed"))
+        reports, renewed = (_rows(record, "estimates", _COLUMNS, stem) for stem in ("day", "renewed"))
         rows = pa.concat_tables([reports, renewed])
         rows = rows.append_column("is_renewal", pa.array(np.arange(len(rows)) >= len(reports))).sort_by("t_s")
-        self._is_renewal, self._renewals = rows["is_renewal"].to_numpy(), _rows(offices, "renewals", ["t_s", "entry"])
+        self._is_renewal, self._renewals = rows["is_renewal"].to_numpy(), _rows(record, "renewals", ["t_s", "entry"])
         self._t_s, self._stake = rows["t_s"].to_numpy(), record.places(rows["stake"])
         self._is_complete = rows["complete"].to_numpy()
         self._is_unmet = ~self._is_complete & rows["serial"].is_valid().to_numpy()
@@ -109,6 +107,6 @@ class News:
         return is_joined
 
 
-def _rows(offices: Sequence[Path], name: str, columns: list[str], stem: str = "day") -> pa.Table:
-    parts = (rows.select(columns) for office in offices for rows in read_parts(office, name, stem))
+def _rows(record: Record, name: str, columns: list[str], stem: str = "day") -> pa.Table:
+    parts = (rows.select(columns) for rows in record.office_rows(name, stem, TABLES[name]))
     return pa.concat_tables([TABLES[name].empty_table().select(columns), *parts])

@@ -17,6 +17,7 @@ from icestake.record.folders import refuse_other_runs
 from icestake.record.machines import current_folders, read_machines
 from icestake.record.namesakes import keys_granted_twice, name_apart
 from icestake.record.offers import open_offers
+from icestake.record.office_moment import at_one_moment
 from icestake.record.reader import Record
 from icestake.record.tables import SCHEMAS
 from icestake.record.whole import open_record
@@ -43,6 +44,10 @@ class Gathered(NamedTuple):
 
 def gather(runs: Sequence[Path]) -> Gathered:
     runs = [run for run in runs if not _is_being_made(run)] or runs
+    return at_one_moment(runs, partial(_gather, runs))
+
+
+def _gather(runs: Sequence[Path]) -> Gathered:
     refuse_other_runs(runs)
     scenario = load_run_scenario(runs[0])
     acks, in_record, damage = SCHEMAS["acks"].empty_table(), list[str](), list[str]()

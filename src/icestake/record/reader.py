@@ -1,6 +1,7 @@
 """Reads the tables of one run from one or several folders, finished or in progress. Needs no truth."""
 
 import hashlib
+import io
 import math
 from collections import defaultdict
 from collections.abc import Container, Iterable, Iterator, Sequence
@@ -17,6 +18,7 @@ import pyarrow.compute as pc
 from icestake.errors import UserError
 from icestake.record.estimates import Estimates
 from icestake.record.journal import journals, replay
+from icestake.record.office_parts import LIST_FILE
 from icestake.record.pulse import Pulse
 from icestake.record.tables import DEFAULTS, ELLIPSE, SCHEMAS
 from icestake.record.writer import PART_NAME
@@ -28,6 +30,20 @@ BATCH_ROWS = 400_000
 THREADS = 4
 
 
+@dataclass(frozen=True, eq=False)
+class _Part:
+    """A Parquet file. An import replaces an office's, so the content of those is held."""
+
+    path: Path
+    content: bytes | None = None
+
+    @classmethod
+    def held(cls, path: Path) -> "_Part":
+        with suppress(OSError):  # whoever needs its rows is told why
+            return cls(path, path.read_bytes())
+        return cls(path)
+
+
 @dataclass(frozen=True)
 class _Chunk:
     """A row group of a Parquet part, or the rows of a journal."""
@@ -35,18 +51,18 @@ class _Chunk:
     first_s: float
     last_s: float
     rows: int
-    source: Path | pa.Table
+    source: _Part | pa.Table
     group: int = 0
     has_sleeps: bool = True  # it has the column `next_s`
 
-    def mark(self, digests: dict[Path, bytes]) -> bytes:
-        if isinstance(self.source, Path):
+    def mark(self, digests: dict[_Part, bytes]) -> bytes:
+        if isinstance(self.source, _Part):
             return b"%s %d" % (digests[self.source], self.group)
         return hashlib.sha256(b"".join(batch.serialize() for batch in self.source.to_batches())).digest()
 
 
 class Record:
-    """The tables as they were when this was made. A part found in two folders is read once.
+    """The tables as they were when this was made, for an office `at_one_moment`. A part in two folders is read once.
 
     Stakes are numbered by their place in `names`, which starts as `ids` and grows as others are met.
     Slack needs the speed bound of the stakes' `sheet`, which is by default that of the run's own scenario.
@@ -59,10 +75,10 @@ class Record:
         self.runs = [Path(runs)] if isinstance(runs, Path | str) else [Path(run) for run in runs]
         self.names = list(ids)
         self._known = pa.array(self.names, pa.string())
-        self._sources: dict[str, dict[object, Path | pa.Table]] = {table: {} for table in SCHEMAS}
+        self._sources: dict[str, dict[object, _Part | pa.Table]] = {table: {} for table in (*SCHEMAS, "renewals")}
         self._parts: dict[str, dict[object, list[_Chunk]]] = {}
         self._chunks: dict[str, list[_Chunk]] = {}
-        self._digests: dict[Path, bytes] = {}
+        self._digests: dict[_Part, bytes] = {}
         for run in self.runs:
             if not any((run / name).exists() for name in (*SCHEMAS, "run.json")):
                 raise UserError(f"{run} is not a run folder: it has no run.json and no estimates/")
@@ -71,13 +87,22 @@ class Record:
                 with suppress(FileNotFoundError):
                     for table, rows in replay(path).items():
                         _keep_fullest(self._sources[table], path.stem, rows.to_table(table))
+        offices = [run for run in self.runs if (run / LIST_FILE).exists()]
         for table, sources in self._sources.items():
             for run in self.runs:
                 for path in sorted((run / table).glob("[!.]*.parquet"), key=lambda path: path.name):
+                    part = _Part.held(path) if run in offices else _Part(path)
                     if PART_NAME.fullmatch(path.stem):
-                        _keep_fullest(sources, path.stem, path)
+                        _keep_fullest(sources, path.stem, part)
                     else:  # an office or another program may use one name in every folder
-                        sources.setdefault((path.stem, _digest(path) if len(self.runs) > 1 else b""), path)
+                        sources.setdefault((path.stem, _digest(part) if len(self.runs) > 1 else b""), part)
+
+    def office_rows(self, table: str, stem: str, schema: pa.Schema) -> Iterator[pa.Table]:
+        """The parts whose names begin so, with columns that only an office has."""
+        for part in self._sources[table].values():
+            if isinstance(part, _Part) and part.path.match(f"{stem}*[0-9].parquet"):
+                with parquet.reading(part.path, part.content) as file:
+                    yield parquet.read_all(file, schema, {"serial": None})
 
     @property
     def last_t_s(self) -> float | None:
@@ -114,7 +139,7 @@ class Record:
     def marks(self, table: str) -> list[tuple[float, bytes]]:
         """The first time of each row group, rising, and a mark that changes with any byte, even by damage."""
         chunks = self._chunks_of(table)
-        paths = list({chunk.source for chunk in chunks if isinstance(chunk.source, Path)} - self._digests.keys())
+        paths = list({chunk.source for chunk in chunks if isinstance(chunk.source, _Part)} - self._digests.keys())
         with ThreadPoolExecutor(THREADS) as pool:
             self._digests.update(zip(paths, pool.map(_digest, paths), strict=True))
         return [(chunk.first_s, chunk.mark(self._digests)) for chunk in chunks]
@@ -265,25 +290,25 @@ def _span(rows: pa.Table) -> tuple[float, float]:
     return span["min"].as_py(), span["max"].as_py()
 
 
-def _digest(path: Path) -> bytes:
+def _digest(part: _Part) -> bytes:
     try:
-        with path.open("rb") as file:
+        with part.path.open("rb") if part.content is None else io.BytesIO(part.content) as file:
             return hashlib.file_digest(file, "sha256").digest()
     except OSError as error:
-        raise UserError(f"{path} cannot be read: {error.strerror}") from error
+        raise UserError(f"{part.path} cannot be read: {error.strerror}") from error
 
 
-def _keep_fullest(sources: dict[object, Path | pa.Table], name: object, source: Path | pa.Table) -> None:
+def _keep_fullest(sources: dict[object, _Part | pa.Table], name: object, source: _Part | pa.Table) -> None:
     """A copy of a running folder holds only the start of its newest parts."""
     if (held := sources.setdefault(name, source)) is not source:
         sources[name] = max(source, held, key=lambda copy: sum(chunk.rows for chunk in _list_chunks(copy)))
 
 
-def _list_chunks(source: Path | pa.Table) -> Iterator[_Chunk]:
-    if not isinstance(source, Path):
+def _list_chunks(source: _Part | pa.Table) -> Iterator[_Chunk]:
+    if not isinstance(source, _Part):
         yield _Chunk(*_span(source), source.num_rows, source)
         return
-    with parquet.reading(source) as file:
+    with parquet.reading(source.path, source.content) as file:
         for group in range(file.num_row_groups):
             about = file.metadata.row_group(group)
             first = about.column(0)
@@ -295,9 +320,9 @@ def _list_chunks(source: Path | pa.Table) -> Iterator[_Chunk]:
 
 
 def _load(table: str, chunk: _Chunk, columns: list[str] | None = None) -> pa.Table:
-    if not isinstance(chunk.source, Path):
+    if not isinstance(chunk.source, _Part):
         return chunk.source
-    with parquet.reading(chunk.source) as file:
+    with parquet.reading(chunk.source.path, chunk.source.content) as file:
         if columns:
             schema = pa.schema(map(SCHEMAS[table].field, columns))
             return file.read_row_group(chunk.group, columns, use_threads=False).select(columns).cast(schema)

@@ -14,6 +14,7 @@ from icestake.errors import UserError
 from icestake.record.energy import Drawn, read_drawn
 from icestake.record.folders import refuse_other_runs
 from icestake.record.machines import UNKNOWN, Machines, read_machines
+from icestake.record.office_moment import at_one_moment
 from icestake.record.office_parts import is_office
 from icestake.record.parts import written_by_all_s
 from icestake.record.reader import Record
@@ -202,6 +203,10 @@ def open_run(
     runs: Sequence[Path], faults: Path | None = None, tables: Container[str] = SCHEMAS, current: Container[str] = ()
 ) -> Run:
     """Refuses a record that has lost rows of these tables, as `open_record` does."""
+    return at_one_moment(runs, lambda: _open_run(runs, faults, tables, current))
+
+
+def _open_run(runs: Sequence[Path], faults: Path | None, tables: Container[str], current: Container[str]) -> Run:
     refuse_other_runs(runs)
     scenario = load_run_scenario(runs[0])
     incidents = [Incident(f"fault {n}", *selected, False) for n, selected in enumerate(scenario.faults)]

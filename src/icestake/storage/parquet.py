@@ -35,12 +35,12 @@ def writing(path: Path, schema: pa.Schema, **options: Any) -> Iterator[pq.Parque
 
 
 @contextmanager
-def reading(path: Path) -> Iterator[pq.ParquetFile]:
+def reading(path: Path, content: bytes | None = None) -> Iterator[pq.ParquetFile]:
     """Verifies each page that is read, if it has a checksum. Any failure becomes a refusal that names the file."""
     try:
         # PyArrow would take a path with a colon for a URI.
         with (
-            pa.OSFile(os.fsencode(path.absolute())) as source,
+            pa.OSFile(os.fsencode(path.absolute())) if content is None else pa.BufferReader(content) as source,
             pq.ParquetFile(source, page_checksum_verification=True) as file,
         ):
             sealed = _footer(source, _SEAL.size)
