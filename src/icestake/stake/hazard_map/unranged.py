@@ -40,7 +40,7 @@ class _Failure:
     wakes: int = 0
     tries: int = 0
     tries_since_heard: int = 0
-    excused: int = 0  # tries that were made while this stake heard nobody
+    excused: int = 0  # tries that were made while this stake heard nobody, or could range nobody
     noted_s: float = math.inf  # when the peer had last been heard, as of the last review
     ripe_s: float = math.inf  # when it had failed often enough to be judged
     is_raised: bool = False
@@ -158,6 +158,9 @@ class UnrangedLinks:
             lost += failure.tries * (not failure.is_raised)
             self._end(address)
         for each in self._failures.values():
+            is_first = not self._answers or self._answers[-1].t_s < each.first_s
+            if is_first and (lost >= SUSPECT_TRIES or now_s > each.first_s + BURST_ROUNDS * self._model.round_s):
+                each.excused = each.tries  # all ranging may have been out until now
             each.is_singled_out |= each.tries >= SUSPECT_TRIES
         self._answers.append(_Answer(address, now_s, lost))
         self._loss = kept * (1 - (1 - self._loss) * kept**lost)

@@ -110,8 +110,8 @@ class Timetable:
 
     @property
     def least_rounds(self) -> int:
-        """For `sleep`, since an appointment may have come some rounds into the last one."""
-        if not self._windows or self._timer_s == self._began_s:
+        """For `sleep`, since an appointment may have come some rounds into the last one. No pulse may be skipped."""
+        if not self._windows or self.is_leased or self._timer_s == self._began_s:
             return 1
         return max(math.ceil((self._timer_s - self._began_s) / self._round_s), 1)
 
