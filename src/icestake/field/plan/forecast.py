@@ -15,6 +15,7 @@ WANTED_SHARE = 0.95
 # The log-odds of being usable after two hours, fitted to simulated plans. See journal/planning/a-plan-that-predicts.md.
 _BASE, _BY_LOG_REACH, _BY_LINK = 2.74, -8.16, 0.85
 _WIDEST_M, _MOST_LINKS = 10.0, 12  # the fit's ranges
+_UNLUCKY, _LUCKY = 1.3, 0.8  # factors on all of a survey's reaches, between which 84 of 90 simulated plans lay
 _SAMPLE_STAKES = 1500  # a larger design is tried on a part of the ice
 _STAKES_IN_RANGE = (11.5, 13.0, 17.0, 23.0)  # on a disc of one radio range; the grid's second ring is in from 10.9
 FEWEST_RECEIVERS, _STAKES_A_RECEIVER = 5, (300, 150)
@@ -38,9 +39,15 @@ def slowest_listed_m_per_day(network: Network, area_m2: float) -> float:
     return _LISTED_AT_SIGMAS * link_sigma / math.sqrt(_MEAN_SQUARE_EFFECT * across)
 
 
-def usable_share(central: Central) -> float:
+def usable_range(central: Central) -> tuple[float, float]:
+    """A survey's stakes share their luck, since the same few blocked links and receivers place them all."""
+    return usable_share(central, _UNLUCKY), usable_share(central, _LUCKY)
+
+
+def usable_share(central: Central, widening: float = 1.0) -> float:
     links = np.bincount(central.network.links.ravel(), minlength=len(central.xy))
-    odds = _BASE + _BY_LOG_REACH * np.log(np.fmin(central.reach_m, _WIDEST_M)) + _BY_LINK * np.fmin(links, _MOST_LINKS)
+    reach_m = widening * np.fmin(central.reach_m, _WIDEST_M)
+    odds = _BASE + _BY_LOG_REACH * np.log(reach_m) + _BY_LINK * np.fmin(links, _MOST_LINKS)
     return float((expit(odds) * ~central.ambiguous).mean())
 
 

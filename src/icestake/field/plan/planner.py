@@ -84,7 +84,11 @@ class Plan:
     def forecast_text(self) -> str:
         if self.survey.stakes.gps.sum() < forecast.FEWEST_RECEIVERS:
             return f"The usable share cannot be foreseen with fewer than {forecast.FEWEST_RECEIVERS} GPS stakes."
-        text = f"Expect about {self.usable_share:.0%} of the stakes to be usable after two hours."
+        least, most = forecast.usable_range(self.central)
+        text = (
+            f"Expect about {self.usable_share:.0%} of the stakes to be usable after two hours, "
+            f"and {least:.0%} to {most:.0%} in nine such surveys of ten."
+        )
         if self.usable_share >= forecast.WANTED_SHARE:
             return text
         if design := self.better_design():
