@@ -49,9 +49,11 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K124 | a host without its folder | `a_replacement_repeats_no_row` | flat stakes, once `--data` is lost too |
 | K128 | a log's row under two ids | none | |
 | K122 | `plan` is too hopeful | `foresees_its_stakes_own_share` | |
-| K127's rest | a mistyped position | none | |
+| K127's rest | a mistyped position; a scenario's own outline | `mistyped_to_500_m`, `nothing_tells_apart` | |
+| new | a field log's clear ground; a slab that tilts | `a_field_logs_last_row`, `a_slab_that_tilts` | |
+| X11 | late acknowledgements | `at_70_percent_loss_submissions` | |
 | K33, K133 | no secret, or a stolen one | `without_a_secret_is_refused`, `though_its_only_beacon_lies` | receipts on air |
-| K35, K136 | unauthenticated ranging | none | |
+| K35, K136 | nothing is encrypted | `a_listener_cannot_read` | unauthenticated ranging |
 | K29 | a season's storm | none | |
 | K129's rest | a log's three copies only grow | none | |
 | K130's rest | `run` on a full disk | none | |

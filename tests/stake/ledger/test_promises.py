@@ -15,6 +15,7 @@ from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.ports import Reading, StakeConfig, address
 from icestake.stake.stake import Stake
 from icestake.storage.memory import MemoryDisk
+from tests.open_bugs.marks import expect_failure
 from tests.stake import net as bench
 from tests.stake.ledger.net import ROUND_S, Mishaps, Net, grid
 from tests.stake.ledger.test_disks import Flaky
@@ -270,7 +271,7 @@ def test_a_submission_that_was_acknowledged_after_its_askers_backup_is_kept(seed
     assert asker.disk.find("tape") and net.submit(asker, "tape", peer, 40.0)
 
 
-def test_at_70_percent_loss_submissions_are_acknowledged_as_fast_as_one_round_trip_a_round_allows():
+def test_at_70_percent_loss_submissions_are_acknowledged_as_fast_as_one_round_trip_a_round_allows(request):
     """Thirty of those all fail with odds of 0.91^30, which is 12 times in 200."""
     late = 0
     for seed in range(200):
@@ -285,6 +286,8 @@ def test_at_70_percent_loss_submissions_are_acknowledged_as_fast_as_one_round_tr
             late += number == 30
         assert is_acknowledged
     assert late <= 12
+    expect_failure(request, "one round trip a round is too few")
+    assert not late
 
 
 def test_a_survey_stays_open_and_refills_a_disk_as_16_bit_round_stamps_wrap():
