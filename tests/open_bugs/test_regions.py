@@ -2,13 +2,11 @@
 
 import numpy as np
 
-from benchmarks.grounds import six_neighbours
-from icestake.world.builtin import Survey
-from icestake.world.scenario import load_scenario
 from tests.open_bugs.marks import expect_failure
 from tests.stake.bootstrap.test_neck import mirrored, spur_net
 from tests.stake.gnss.test_hints import with_a_small_offset
 from tests.stake.gnss.test_speedometer import stormy_beyond_the_bound
+from tests.stake.gnss.test_unexcluded import thin, with_four_wrong
 from tests.stake.net import Net, grid
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_known_misses import block
@@ -51,12 +49,10 @@ def test_a_moved_group_on_few_links_is_named_within_30_rounds(tmp_path, request)
 
 
 def test_four_of_six_receivers_that_share_an_offset_mislead_nobody_on_thin_ground(tmp_path, request):
-    made = six_neighbours(1)
-    ids = [made.stakes.ids[row] for row in np.flatnonzero(made.stakes.gps)[:4]]
-    fault = {"kind": "gps_error", "start_s": 0, "offset_m": [15, 5], "select": {"ids": ids}}
-    path = Survey(made.stakes, made.settings | {"duration_s": 2400, "fault": [fault]}).write(tmp_path)
-    scores = judged(load_scenario(path), tmp_path / "run").scores
-    expect_failure(request, "baselines over so few links are too vague to show the offset")
+    scores = with_four_wrong(tmp_path, thin(12), 30)
+    expect_failure(
+        request, "some stakes' baselines are too sharp to wait for the mesh, and too vague to show the offset"
+    )
     assert not scores.misleading.any()
 
 

@@ -3,9 +3,10 @@
 import numpy as np
 import pytest
 
+from icestake.stake.core.particles import sigma_code
 from icestake.stake.gnss import raim
 from icestake.stake.gnss.beacons import TIE_POINT, TIED, Beacons
-from icestake.stake.gnss.hints import Hints
+from icestake.stake.gnss.hints import RECORD, Hints
 from icestake.stake.gnss.receiver import Receiver, Track
 from icestake.stake.gnss.witnesses import Fellows, Witnesses
 from icestake.stake.model import model_of
@@ -20,15 +21,20 @@ FIGURE = raim.Figure(PLACES, np.full(6, 0.5), np.zeros(6, complex))
 MODEL = model_of(DataSheet(), (-500.0, -500.0, 500.0, 500.0), 60.0)
 
 
-def hints_on_air(fixes, tie_points, baseline_m2):
-    """What the first of six GPS stakes says, whose baselines give `PLACES`."""
-    outbox, receiver = Outbox(), Receiver(MODEL)
+def first_of_six(fixes, outbox):
     own, *others = stakes = [Beacons(number + 1, Outbox() if number else outbox, MODEL) for number in range(6)]
     for beacons, fix in zip(stakes, fixes, strict=True):
         beacons.begin_round(60.0)
         beacons.announce(Track(60.0, fix, 0j, 0.3, 0.0))
     for beacons in others:
         own.hear(beacons.held[beacons.own_tag].record(), 600.0)
+    return own
+
+
+def hints_on_air(fixes, tie_points, baseline_m2):
+    """What the first of six GPS stakes says, whose baselines give `PLACES`."""
+    outbox, receiver = Outbox(), Receiver(MODEL)
+    own = first_of_six(fixes, outbox)
     own.clouds[:, TIE_POINT, 0], own.table[:, TIED] = tie_points, 0.2
     receiver.take(Fix(60.0, fixes[0].real, fixes[0].imag))
     fellows = Fellows([1, 2, 3, 4, 5], FIGURE._replace(v=np.full(6, baseline_m2)), 0.1)
@@ -62,6 +68,15 @@ def test_the_mesh_hints_at_an_offset_only_where_baselines_are_too_vague_to_deny_
     assert hints_on_air(parted, PLACES, baseline_m2=900.0)
     assert not hints_on_air(PLACES, PLACES, baseline_m2=900.0)
     assert not hints_on_air(PLACES, parted, baseline_m2=0.5)
+
+
+@pytest.mark.parametrize(("are_weak", "is_seconded"), [([0], True), ([1], False), ([1, 1], True)])
+def test_one_weak_hint_seconds_no_other_but_regions_hold_what_both_show(are_weak, is_seconded):
+    hints = Hints(first_of_six(PLACES, Outbox()), Outbox(), MODEL)
+    for tag, is_weak in enumerate([0, *are_weak], 1):
+        hints.hear(RECORD.pack(tag, 1, sigma_code(8.0 if tag == 2 else 4.0), is_weak))
+    assert bool(hints.seconded_m) == is_seconded
+    assert hints.paired_m == pytest.approx(4.0, rel=0.05)
 
 
 def test_one_wrong_receiver_explains_its_misfit_better_than_any_split():

@@ -21,6 +21,7 @@ from icestake.stake.gnss.hints import Hints
 from icestake.stake.gnss.kriging import fix_at
 from icestake.stake.gnss.receiver import Receiver
 from icestake.stake.gnss.station import Station
+from icestake.stake.gnss.unexcluded import Unexcluded
 from icestake.stake.model import Model
 from icestake.stake.ports import Fix
 from icestake.stake.radio.neighbours import Neighbours, tag_of
@@ -49,6 +50,7 @@ class Anchors:
         self.station = Station(self.beacons, model)
         self.disputes = Disputes(self.beacons, outbox, model)
         self.hints = Hints(self.beacons, outbox, model)
+        self._unexcluded = Unexcluded(self.beacons, self.station, model)
         self.receiver: Receiver | None = None  # the station's, while it may be used
         outrun = min(max(model.bound_m_per_s * model.round_s / OUTRUN_M - 1.0, 0.05), 1.0)
         self.speed_m_per_s = self._least_m_per_s = outrun * model.bound_m_per_s  # a working figure for the ice here
@@ -104,6 +106,10 @@ class Anchors:
         return self.station.is_vouched(
             now_s, self.baselines.to_fellows, self.disputes.is_claimed or self.hints.is_heard
         )
+
+    def unexcluded_m(self, now_s: float) -> float:
+        """See `Unexcluded.error_m`."""
+        return max(self._unexcluded.error_m(now_s, self.baselines.to_fellows, self.frame.thin), self.hints.paired_m)
 
     def take_fixes(self, fixes: Sequence[Fix], now_s: float) -> None:
         fellows = self.baselines.to_fellows(now_s)._replace(fits_pose=self._fits_pose)

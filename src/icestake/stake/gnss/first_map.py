@@ -25,7 +25,7 @@ class FirstMap:
     def __init__(self, beacons: Beacons, model: Model) -> None:
         self._beacons, self._model = beacons, model
         self.has_waited = False
-        self._unbacked_s = -math.inf  # when its anchors were last both new and untested
+        self.unbacked_s = -math.inf  # when its anchors were last both new and untested
         self.listened_s = -math.inf  # the last wake in which a halt could have come. See `integrity.halt`
 
     def may_open(self, now_s: float, is_backed: bool, is_claimed: bool) -> bool:
@@ -33,7 +33,7 @@ class FirstMap:
         beacons = self._beacons
         if not is_backed:
             if beacons.held and not (beacons.are_most_checked or self._waited_before):
-                self._unbacked_s, self.has_waited = now_s, False
+                self.unbacked_s, self.has_waited = now_s, False
             return False
         self.has_waited = self.has_waited or now_s > self._due_s(now_s, is_claimed)
         return self.has_waited or not beacons.may_be_more
@@ -50,9 +50,9 @@ class FirstMap:
         A stake that comes to checked anchors has missed that, and needs no wait once the survey's start is over.
         """
         beacons, round_s, word_m = self._beacons, self._model.round_s, WORD_RANGES * self._model.range_m
-        if self._unbacked_s == -math.inf:
+        if self.unbacked_s == -math.inf:
             return HORIZON_ROUNDS * round_s
-        from_s = max(self._unbacked_s, beacons.grown_s + BASELINE_ROUNDS * round_s)
+        from_s = max(self.unbacked_s, beacons.grown_s + BASELINE_ROUNDS * round_s)
         taken = (from_s - beacons.first_s) / round_s
         to_horizon = HORIZON_ROUNDS - beacons.nearest_m / word_m - taken
         furthest = beacons.furthest_m / word_m
@@ -60,7 +60,7 @@ class FirstMap:
         due_s = from_s + rounds * round_s
         if is_claimed:
             return due_s + CLAIMED_ROUNDS * round_s
-        if self.listened_s == now_s and self._unbacked_s < PROMPT_ROUNDS * round_s and len(beacons.held) == MAX_BEACONS:
+        if self.listened_s == now_s and self.unbacked_s < PROMPT_ROUNDS * round_s and len(beacons.held) == MAX_BEACONS:
             tested = min(FIRM_ROUNDS + furthest, SHOWN_ROUNDS)
             halted = max(tested + 2.0 * furthest * WORD_RANGES / HALT_RANGES, HALT_HORIZON_ROUNDS)
             return min(max(from_s + HALT_WAIT_ROUNDS * round_s, halted * round_s), due_s)

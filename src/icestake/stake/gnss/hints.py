@@ -3,7 +3,7 @@
 Baselines' variances allow for a fault at every joint, so an offset of a few metres passes their test, and on thin
 ground one of any size. Their nominal parts are sharper, and so is a mesh that has settled. But either now and then
 misleads a sound GPS stake. So what they show is only a hint, which goes as far as its author's beacon. It takes two to
-close those districts.
+close those districts, or three if they are weak.
 """
 
 import math
@@ -24,28 +24,44 @@ from icestake.stake.radio.outbox import Outbox
 # Chi-squares that an offset must explain: by whole baselines, by their nominal parts, and by the mesh.
 # journal/receivers/hints-of-a-shared-offset.md has those of sound surveys.
 WHOLE, NOMINAL, MESH = 10.0, 15.0, 20.0
+NEAR_RANGES, FIRM = 3.5, 20.0  # longer baselines share their bends. Their hint is weak unless it explains this much
 HARMFUL, MESH_HARMFUL = 4.6, 6.0  # deviations of one fix and one link. Regions hold a smaller offset
 SECOND, STANDING = 0.85, 0.6  # of each chi-square and of the offset's square: to second a hint, and for one to stand
 LEFT, LONE_LEAD = 16.0, 2.0  # the chi-square that an offset may leave, and by which one wrong receiver may fit better
 WATCH_ROUNDS = 180  # from a new anchor. An offset that comes later is seen as a jump
 RENEW_ROUNDS, LAPSE_ROUNDS = 10, 40  # the second by its author's beacon, so silence ends no hint
-RECORD = wire.Fields(8 * TAG_BYTES, 16, 8)  # the GPS stake's tag, its round, and the offset as a width, or 0
+RECORD = wire.Fields(8 * TAG_BYTES, 16, 8, 8)  # the GPS stake's tag, its round, the offset as a width or 0, 1 if weak
 
 
 class Hint(NamedTuple):
     stamp: int
     offset_m: float  # 0 once it is withdrawn
+    is_weak: bool
+
+
+def may_ask_mesh(others: Witnesses) -> bool:
+    return others.beacons.bound_m_per_s * others.model.round_s < FREE_M
 
 
 class Hints:
     def __init__(self, beacons: Beacons, outbox: Outbox, model: Model) -> None:
         self._beacons, self._outbox, self._model = beacons, outbox, model
         self._hints: dict[bytes, Hint] = {}
+        self._is_weak = False  # this stake's own newest finding
 
     @property
     def seconded_m(self) -> float:
-        """The offset that this stake hints at, if one of its anchors hints at one too; else 0."""
-        return self._offset_m(self._beacons.own_tag) if self.is_heard else 0.0
+        """The offset that this stake hints at, if enough of its anchors hint at one too; else 0."""
+        if not (own_m := self._offset_m(self._beacons.own_tag)):
+            return 0.0
+        others = [self._hints[each.tag] for each in self._beacons.trusted() if self._offset_m(each.tag)]
+        needed = 2 if self._is_weak or all(each.is_weak for each in others) else 1
+        return own_m if len(others) >= needed else 0.0
+
+    @property
+    def paired_m(self) -> float:
+        """The largest offset that two anchors hint at, however weakly. Regions hold it."""
+        return sorted(map(self._offset_m, self._hints))[-2] if len(self._hints) > 1 else 0.0
 
     @property
     def is_heard(self) -> bool:
@@ -67,7 +83,8 @@ class Hints:
         if receiver and told_m and not offset_m and 2 * len(others.lost(told_m)) >= len(beacons.witnesses()):
             offset_m = told_m
         if bool(offset_m) != bool(told_m) or (told_m and tick >= self._hints[beacons.own_tag].stamp + RENEW_ROUNDS):
-            self.hear(RECORD.pack(int.from_bytes(beacons.own_tag, "little"), tick & 0xFFFF, sigma_code(offset_m)))
+            number = int.from_bytes(beacons.own_tag, "little")
+            self.hear(RECORD.pack(number, tick & 0xFFFF, sigma_code(offset_m), self._is_weak))
 
     def _found_m(self, receiver: Receiver, others: Witnesses, fellows: Fellows, share: float) -> float:
         if len(fellows.slots) + 1 < raim.FEW:
@@ -81,10 +98,13 @@ class Hints:
         whole = others.split(receiver, fellows)
         if whole.by_one > max(whole.explained, raim.CLEAR_OFFSET):  # nothing faint: that receiver's own test sees it
             return 0.0
+        self._is_weak = (
+            share * WHOLE < whole.explained < FIRM and self._beacons.span_m > NEAR_RANGES * self._model.range_m
+        )
         if whole.explained > share * WHOLE:
             return shown_m(others.split(receiver, fellows.nominal()), NOMINAL, HARMFUL)
         vague_m2 = float(np.median(fellows.figure.v[1:]))  # the mesh may lag, so it speaks only where baselines cannot
-        if vague_m2 < MESH_HARMFUL**2 * unit_m2 or self._beacons.bound_m_per_s * self._model.round_s >= FREE_M:
+        if vague_m2 < MESH_HARMFUL**2 * unit_m2 or not may_ask_mesh(others):
             return 0.0
         offset_m = shown_m(others.split_by_mesh(), MESH, MESH_HARMFUL)
         return offset_m if share * offset_m**2 < vague_m2 else 0.0
@@ -95,8 +115,9 @@ class Hints:
             del self._hints[gone]
             self._outbox.withdraw(wire.HINT, gone)
         for record in RECORD.records(data):
-            tag, (_, stamp, code) = record[:TAG_BYTES], RECORD.unpack(record)
-            hint, old = Hint(self._beacons.unwrap(stamp), SIGMA_OF_CODE[code] * bool(code)), self._hints.get(tag)
+            tag, (_, stamp, code, weak) = record[:TAG_BYTES], RECORD.unpack(record)
+            hint = Hint(self._beacons.unwrap(stamp), SIGMA_OF_CODE[code] * bool(code), bool(weak))
+            old = self._hints.get(tag)
             if tag in held and (old is None or hint.stamp > old.stamp):
                 self._hints[tag], is_news = hint, old is None or bool(old.offset_m) != bool(code)
                 self._outbox.post(wire.HINT, tag, record, eager=1 + is_news)

@@ -76,6 +76,11 @@ class Witnesses(NamedTuple):
     def split(self, receiver: Receiver, fellows: Fellows) -> raim.Split:
         return raim.split(*self._evidence(receiver, fellows))
 
+    def split_among(self, fellows: Fellows) -> raim.Split:
+        """As `split`, for a stake that has no fix of its own."""
+        (places, v, b), fixes = self._placed(fellows, 0.0)
+        return raim.split(Figure(places[1:], v[1:], b[1:]), fixes, self.model.scale_sigma)
+
     def split_by_mesh(self) -> raim.Split:
         """Each tie counts as one on clear links. A misfit loosens it, and would so hide itself."""
         beacons, _, now_s, tilted_m = self

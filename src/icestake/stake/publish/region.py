@@ -10,7 +10,6 @@ from icestake.stake.bp.choice import Choice
 from icestake.stake.bp.mode import Mode
 from icestake.stake.bp.process_noise import Slip
 from icestake.stake.core.gaussian import Gaussian
-from icestake.stake.gnss import unexcluded
 from icestake.stake.gnss.kriging import fix_at
 from icestake.stake.model import Model
 from icestake.stake.ports import Ellipse, Estimate, Explanation
@@ -90,7 +89,7 @@ class Publisher:
         self._fresh_reach_m, self._carried_s = math.inf, 0.0  # of `_last`: before it was carried, and for how long
         self._silent_s = min(CUT_OFF_ROUNDS * model.round_s, SILENT_M / model.bound_m_per_s)
         self._is_silent = False  # `_last` moves and grows as for a silence
-        self._reseated, self._tilt_m = -1, 0.0
+        self._reseated, self._tilt_m, self._unexcluded_m = -1, 0.0, 0.0
         self.speed_m_per_s = 0.0  # as last estimated
         self._fastest_m_per_s = model.bound_m_per_s  # the highest bound that any region has grown by
         self._is_tied = True
@@ -216,6 +215,7 @@ class Publisher:
         self._tilt_m = self.tilted_m(now_s, region) if region else 0.0
         if self._tilt_m:
             region = self._tilted(region, self._tilt_m)
+        self._unexcluded_m = self._anchors.unexcluded_m(now_s)
         if unseen_m := math.hypot(self._play_m, self._unexcluded_m):
             region = tuple(_widened(lobe, unseen_m) for lobe in region)
         if offset_m := _snap(self._anchors.disputes.offset_m + self._obstacle_m):
@@ -256,10 +256,6 @@ class Publisher:
     @property
     def _play_m(self) -> float:
         return 0.0 if self._anchors.own_fix else self._anchors.neck.play_m(self._anchors.images)
-
-    @property
-    def _unexcluded_m(self) -> float:
-        return unexcluded.by_scatter_m(self._anchors.beacons, self._model)
 
     def _tilted(self, region: tuple[Ellipse, ...], tilted_m: float) -> tuple[Ellipse, ...]:
         """Allows for stale altitudes, which do nothing to a stake's own fix."""
