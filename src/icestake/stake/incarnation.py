@@ -29,6 +29,7 @@ from icestake.stake.integrity.isolation import IsolationMonitor
 from icestake.stake.integrity.last_move import keep_move
 from icestake.stake.integrity.move_alarm import MoveAlarm
 from icestake.stake.integrity.range_bias import RangeBias
+from icestake.stake.integrity.severed_links import SeveredLinks
 from icestake.stake.integrity.stale_altitude import StaleAltitude
 from icestake.stake.ledger.capacity import means_of
 from icestake.stake.ledger.disk import Disk
@@ -121,6 +122,7 @@ class Incarnation:
             self._mapper.lease.silence.keep_turns(tag_of(own), part_of)
         self._failure_detector.has_pulsed = self._mapper.lease.silence.has_heard
         self._unranged = UnrangedLinks(neighbours, alarms, model, self._failure_detector.sought)
+        self._severed = SeveredLinks(neighbours, anchors.frame, alarms, disk, model, now_s)
         if self._is_on_battery and model.sheet.radio.collisions:
             self._failure_detector.is_unranged = self._unranged.is_suspect
         self._use(ledger.recall(KEPT_READINGS))
@@ -203,6 +205,8 @@ class Incarnation:
         self._reception.meet(now_s, messages)
         if now_s >= ledger.idle_until_s:
             self._sync()
+        if not self._model.replayed:
+            self._severed.review()
         if self._gear.state == AWAKE:
             self._reception.read(now_s)
         if fixes:
@@ -381,7 +385,7 @@ class Incarnation:
         self._reception.repeat(self._outbox)
         self._censor.offer()
         is_doubted = self.displacement.is_refuted() or self.displacement.is_warned
-        if self._isolation.may_be_adrift(now_s) or is_doubted:
+        if is_doubted := self._isolation.may_be_adrift(now_s) or is_doubted:
             self._publisher.forget()
         if self._isolation.wants_ranges:
             self._ranger.stir(now_s)

@@ -51,7 +51,7 @@ class Reception:
             wire.BASELINES: anchors.baselines.hear,
             wire.RANGES: anchors.frame.take_lists,
             wire.PATCH: anchors.frame.take_patch,
-            wire.POSE: anchors.neck.hear,
+            wire.POSE: lambda peer, body: anchors.neck.hear(peer, b"" if peer.is_severed else body),
             wire.HAND: anchors.hand.hear,
             wire.STRETCH: anchors.frame.stretch.hear,
             wire.MOVED: displacement.hear_warning,

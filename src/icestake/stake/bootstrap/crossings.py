@@ -64,7 +64,7 @@ class Crossings:
         """By way of the peers that have anchors, and share only a line with this stake's patch."""
         frame, peers, beyond = self._frame, self._neighbours.peers.values(), {}
         for peer in peers:
-            if peer.patch and not frame.links[peer.slot, NOISE]:
+            if peer.patch and not frame.links[peer.slot, NOISE] and not self._neighbours.is_parted(peer):
                 baselines = self._baselines.offered_by(peer)
                 if np.count_nonzero(baselines[:, ROAD] < math.inf) > 2:
                     beyond[peer] = baselines

@@ -101,6 +101,9 @@ class DisplacementMonitor:
 
     @property
     def is_in_doubt(self) -> bool:
+        since_s = self._neighbours.heard_s - OPEN_ROUNDS * self._model.round_s
+        if any(peer.severed_s > since_s for peer in self._neighbours.peers.values()):
+            return True
         return self._is_open or bool(self._withheld) or self._frame.is_wary or self._refuted_s < math.inf
 
     @property
@@ -146,7 +149,7 @@ class DisplacementMonitor:
 
     def _live_peers(self) -> Iterator[Peer]:
         since_s = self._neighbours.heard_s - OVERDUE * self._neighbours.absent_s
-        return (peer for peer in self._neighbours.peers.values() if peer.heard_s > since_s)
+        return (peer for peer in self._neighbours.peers.values() if peer.heard_s > since_s and not peer.is_severed)
 
     def hear(self, now_s: float, readings: list[Reading]) -> None:
         """The same for the results that the other ends have just had."""
@@ -224,7 +227,7 @@ class DisplacementMonitor:
         """Where the budget pays for few heartbeats, a short silence counts only if rangings fail too."""
         neighbours = self._neighbours
         round_s = self._model.round_s if peer.tries > 1 else neighbours.absent_s / ABSENT_ROUNDS
-        return neighbours.missed_s(peer) > SILENT_ROUNDS * round_s
+        return (peer.is_severed and peer.tries > 1) or neighbours.missed_s(peer) > SILENT_ROUNDS * round_s
 
     def _break(self, peer: Peer, range_m: float, change_m: float) -> None:
         """The first change stands, for a radio's fault may end in a vote."""

@@ -26,6 +26,7 @@ LEAST_TRIES = 2  # failed rangings of a silent peer, before it counts as lost: i
 LONE_TRIES = 3  # the same, if that one link is to close the group
 CUT_LINKS = 5  # lost by a stake and its peers together. Fewer can be outages, and one such place would close a survey
 CUT_OFF = 0x80  # beside that count: a link was lost somewhere, as word of the anchors ended
+SEVERED = 0x40  # beside that: word had crossed the link for a while, so the wait is SILENT and not NO_NEWS
 
 
 class IsolationMonitor:
@@ -41,7 +42,7 @@ class IsolationMonitor:
         self._all_s = -math.inf  # since when every anchor has been heard
         self._news_until_s = self._word_until_s = self._all_until_s = -math.inf  # a link that ends by then ends with it
         self._told: dict[Peer, int] = {}  # the peers' counts, since the last news
-        self._cut, self._is_cut_off = 0, False  # the second is by anyone's account, since the last word
+        self._cut = self._cut_off = 0  # the second has the flags, by anyone's account since the last word
         self._said = bytes(1)
         self.wants_ranges = False  # a peer has fallen silent, and only ranging all links can show why
 
@@ -52,8 +53,8 @@ class IsolationMonitor:
 
     def hear(self, peer: Peer, body: bytes) -> None:
         if body:
-            self._told[peer] = body[0] & ~CUT_OFF
-            self._is_cut_off |= bool(body[0] & CUT_OFF)
+            self._told[peer] = body[0] & ~(CUT_OFF | SEVERED)
+            self._cut_off |= body[0] & (CUT_OFF | SEVERED)
             self.roll_call.hear(self._neighbours.heard_s, body[1:])
 
     def may_be_adrift(self, now_s: float) -> bool:
@@ -69,13 +70,13 @@ class IsolationMonitor:
         if news_s > self._news_s:
             self._told, self._cut, self._news_until_s = {}, 0, news_s + TOGETHER * absent_s
         if word_s > self._word_s:
-            self._is_cut_off, self._word_until_s = False, word_s + TOGETHER * absent_s
+            self._cut_off, self._word_until_s = 0, word_s + TOGETHER * absent_s
         if (all_s := self.roll_call.all_heard_s) > self._all_s:
             self._all_until_s = all_s + TOGETHER * absent_s
         self._heard_s, self._news_s, self._word_s, self._all_s = heard_s, news_s, word_s, all_s
         is_at_rim = now_s - news_s >= NO_NEWS * absent_s and self._review_rim(now_s, absent_s)
         is_cut_off = self._review_cut_off(now_s - word_s - self.roll_call.delay_s, absent_s)
-        self._say(bytes((self._cut | CUT_OFF * is_cut_off,)) + self.roll_call.record())
+        self._say(bytes((self._cut | self._cut_off * is_cut_off,)) + self.roll_call.record())
         return is_at_rim or is_cut_off or self._cut == CUT_LINKS
 
     def _skip_time_away(self, now_s: float, absent_s: float) -> None:
@@ -110,14 +111,18 @@ class IsolationMonitor:
     def _review_cut_off(self, wordless_s: float, absent_s: float) -> bool:
         """Whether there is no word of the anchors, and some link was lost as that began."""
         self.wants_ranges = False
-        if not self._is_cut_off and wordless_s >= TOGETHER * absent_s:
+        is_severed = wordless_s >= SILENT * absent_s and any(
+            each.is_severed for each in self._neighbours.peers.values()
+        )
+        if not self._cut_off and (is_severed or wordless_s >= TOGETHER * absent_s):
             lost, kept = self._parted(self._word_s, self._word_until_s, absent_s)
-            self._is_cut_off = any(peer.tries >= LONE_TRIES for peer in lost) and self._are_ranged(kept, lost)
-            self.wants_ranges = bool(lost) and not self._is_cut_off
-        return self._is_cut_off and wordless_s >= NO_NEWS * absent_s
+            if any(peer.tries >= LONE_TRIES for peer in lost) and self._are_ranged(kept, lost):
+                self._cut_off = CUT_OFF | SEVERED * is_severed
+            self.wants_ranges = bool(lost) and not self._cut_off
+        return bool(self._cut_off) and wordless_s >= (SILENT if self._cut_off & SEVERED else NO_NEWS) * absent_s
 
     def _parted(self, since_s: float, until_s: float, absent_s: float) -> tuple[list[Peer], list[Peer]]:
-        """The peers whose frames and ranges ended at about that time, and those that are left.
+        """The peers whose frames and ranges ended, or whose links were severed, at about that time; and the others.
 
         A stake that has heard nobody since can tell nothing: its own radio may be silent.
         """
@@ -127,12 +132,14 @@ class IsolationMonitor:
         peers = [peer for peer in neighbours.peers.values() if peer.link and peer.heard_s > since_s - span_s]
         last_s = min(neighbours.heard_s - SILENT * absent_s, until_s)
         lost = [peer for peer in peers if max(peer.heard_s, neighbours.table.item(peer.slot, CHECKED)) < last_s]
+        lost += [peer for peer in peers if peer.severed_s > since_s - span_s and peer not in lost]
         return lost, [peer for peer in peers if peer not in lost]
 
     def _are_ranged(self, kept: list[Peer], lost: list[Peer]) -> bool:
         """Whether the links that are left have worked since. If not, loss could explain the silence."""
-        cut_s = max(peer.heard_s for peer in lost)
-        ranged = sum(self._neighbours.table.item(peer.slot, CHECKED) > cut_s for peer in kept)
+        checked_s = self._neighbours.table[:, CHECKED].tolist()
+        cut_s = max(checked_s[peer.slot] if peer.is_severed else peer.heard_s for peer in lost)
+        ranged = sum(checked_s[peer.slot] > cut_s for peer in kept)
         return ranged >= max(RANGED_SHARE * len(kept), 1)
 
     def _say(self, record: bytes) -> None:

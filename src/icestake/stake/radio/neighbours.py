@@ -69,7 +69,7 @@ class Peer:
     __slots__ = (
         "address", "admitted_s", "aged_m", "altitude", "arrived_s", "asked", "asked_s", "awaited_s", "boot", "era",
         "flat_m", "has_gps", "heard_s", "is_beyond", "is_full", "is_proven", "link", "listed_m", "met", "patch",
-        "pulsed_s", "readings", "slant_m", "slot", "spacing", "stamp", "steep", "tries",
+        "pulsed_s", "readings", "severed_s", "slant_m", "slot", "spacing", "stamp", "steep", "tries",
     )  # fmt: skip
 
     def __init__(self, address: int, slot: int, met: int, message: wire.Message) -> None:
@@ -88,10 +88,15 @@ class Peer:
         self.is_full = False  # either end's log, so that the link gets no readings
         self.is_proven = False  # it has been ranged
         self.is_beyond = False  # it never has, in so many tries that it must be out of ranging's reach
+        self.severed_s = -math.inf  # see `Neighbours.sever`
         self.steep = 0.0  # see `slope.steepness`
         self.asked = self.tries = 0
         self.patch, self.era = b"", 0
         self.has_gps, self.spacing = message.has_gps, message.spacing
+
+    @property
+    def is_severed(self) -> bool:
+        return self.severed_s > -math.inf
 
 
 def _precedence(peer: Peer) -> tuple[bool, bool, int]:
@@ -256,7 +261,7 @@ class Neighbours:
         for peer, has_answered in outcomes:
             if has_answered:
                 odds.note_answer(peer.tries, self.round)
-                peer.is_proven, peer.is_beyond = True, False
+                peer.is_proven, peer.is_beyond, peer.severed_s = True, False, -math.inf
             elif not (peer.is_proven or self._model.replayed):
                 failed.append(peer)
         if failed and not odds.is_doubted and sum(map(self._seems_beyond, self.peers.values())) >= DOUBTING_PEERS:
@@ -386,9 +391,20 @@ class Neighbours:
             if each.link:
                 self._set_range(each, each.link)
 
+    def sever(self, peer: Peer, link: LinkRange) -> None:
+        """The link may have any length, until it is ranged again."""
+        peer.severed_s, self.table[peer.slot, MODES] = self.heard_s, 0.0
+        self._set_range(peer, link)
+
+    def is_parted(self, peer: Peer) -> bool:
+        """Whether nothing shows that the peer is still near: neither a range, nor its frames."""
+        return peer.is_severed or (peer.link is None and self.missed_s(peer) > THIN_LULL_SHARE * self.absent_s)
+
     def _aged_m(self, peer: Peer, link: LinkRange) -> float:
         """A peer that has fallen silent is not doubted here: its belief is dropped, or the stake itself is cut off."""
         model, is_heard = self._model, peer.heard_s > self._carried_s - LULL_SHARE * self.absent_s
+        if peer.is_severed:
+            return AGED * model.range_m
         if model.replayed:
             checked_s = link.t_s
         elif peer.is_full or (peer.tries >= VAIN_TRIES and (peer.aged_m or is_heard)):
@@ -420,7 +436,7 @@ class Neighbours:
         if self._model.replayed:
             return peer.link is not None and self._left_behind_m(peer.link) > 0
         is_outgrown = peer.is_full and peer.aged_m > self._model.link_sigma_m
-        return is_outgrown or (peer.aged_m > 0 and peer.tries >= VAIN_TRIES)
+        return is_outgrown or peer.is_severed or (peer.aged_m > 0 and peer.tries >= VAIN_TRIES)
 
     def _left_behind_m(self, link: LinkRange) -> float:
         """The doubt that a logged link had gained when the log last had the stake's others."""
@@ -434,7 +450,7 @@ class Neighbours:
     def _measure(self, peer: Peer) -> None:
         link = peer.link = link_range(peer.readings, self._model)
         row, peer.tries, self.review_round = self.table[peer.slot], 0, 0
-        self._spaced, peer.is_proven, peer.is_beyond = False, True, False
+        self._spaced, peer.is_proven, peer.is_beyond, peer.severed_s = False, True, False, -math.inf
         if self._model.replayed:
             self._logged_s = min(heapq.nlargest(2, (each.link.t_s for each in self.peers.values() if each.link)))
             self.links_changed = True

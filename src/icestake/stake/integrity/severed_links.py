@@ -1,0 +1,72 @@
+"""Links that a gap has taken out of ranging's reach, while frames still cross it.
+
+No range shows such a move, and no peer falls silent. So the old ranges would go on joining the banks, and give the far
+one its old place. A severed link carries no position and no news of anchors, and its peer votes as a silent one.
+"""
+
+import contextlib
+import struct
+
+from icestake.stake.bootstrap.local_frame import LocalFrame
+from icestake.stake.core.alarms import Alarms
+from icestake.stake.ledger.disk import Changes, Disk, DiskError
+from icestake.stake.model import Model
+from icestake.stake.radio.neighbours import CHECKED, DEAF_SHARE, VAIN_TRIES, WATCHED_LINKS, Neighbours, Peer
+
+_SLOT = "severed links"
+_LINK = struct.Struct("<Qd")  # the peer's address, and when its link was severed
+
+
+class SeveredLinks:
+    """They are kept on disk, as their old readings are.
+
+    Where the data sheet says that frames carry further than ranging, a new life begins with all old links severed.
+    """
+
+    def __init__(
+        self, neighbours: Neighbours, frame: LocalFrame, alarms: Alarms, disk: Disk, model: Model, now_s: float
+    ) -> None:
+        self._neighbours, self._alarms, self._disk, self._is_listed = neighbours, alarms, disk, frame.is_listed
+        self._born_s, self._is_outreached = now_s, model.sheet.link_range_m < model.sheet.radio.range_m
+        self._stored_s: dict[int, float] = {}
+        with contextlib.suppress(DiskError, struct.error):
+            self._stored_s = dict(_LINK.iter_unpack(disk.slot(_SLOT)))
+        self._unmet_s = dict(self._stored_s)
+
+    def review(self) -> None:
+        """Call it when a wake's senders have been met, and before their messages are read."""
+        neighbours, peers = self._neighbours, self._neighbours.peers
+        for address in self._unmet_s.keys() & peers.keys():
+            if (link := peers[address].link) and link.t_s <= self._unmet_s[address]:
+                neighbours.sever(peers[address], link)
+            del self._unmet_s[address]
+        for peer in peers.values() if self._is_outreached else ():
+            if peer.link and not peer.is_severed and neighbours.table.item(peer.slot, CHECKED) < self._born_s:
+                neighbours.sever(peer, peer.link)
+        since_s = neighbours.heard_s - DEAF_SHARE * neighbours.absent_s
+        failing = [peer for peer in peers.values() if peer.tries >= VAIN_TRIES and peer.link and peer.heard_s > since_s]
+        if failing and self._is_given_up(failing):
+            for peer in failing:
+                if peer.link and peer.heard_s > peer.asked_s and not peer.is_severed:
+                    neighbours.sever(peer, peer.link)
+        if failing or self._stored_s:
+            kept = (each for each in peers.values() if each in failing or each.address in self._stored_s)
+            self._store(self._unmet_s | {peer.address: peer.severed_s for peer in kept if peer.is_severed})
+
+    def _is_given_up(self, failing: list[Peer]) -> bool:
+        """Whether either end has given up one of these links. The far end's word counts if the own radio works."""
+        neighbours = self._neighbours
+        if any((peer.address, "cut") in self._alarms.standing for peer in failing):
+            return True
+        if neighbours.crowded or all(self._is_listed(peer.address, neighbours.address) for peer in failing):
+            return False
+        checked_s = neighbours.table[:, CHECKED].tolist()
+        failed_s = max(checked_s[peer.slot] for peer in failing)
+        sound = [peer for peer in neighbours.peers.values() if not peer.tries and checked_s[peer.slot] > failed_s]
+        return len(sound) >= WATCHED_LINKS
+
+    def _store(self, severed_s: dict[int, float]) -> None:
+        if severed_s.keys() != self._stored_s.keys():
+            with contextlib.suppress(DiskError):  # the ledger reports a failing disk
+                self._disk.commit(Changes(slots=[(_SLOT, b"".join(_LINK.pack(*each) for each in severed_s.items()))]))
+                self._stored_s = severed_s
