@@ -110,8 +110,9 @@ class Timetable:
 
     @property
     def least_rounds(self) -> int:
-        """For `sleep`, since an appointment may have come some rounds into the last one. No pulse may be skipped."""
-        if not self._windows or self.is_leased or self._timer_s == self._began_s:
+        """For `sleep`, since an appointment may have come some rounds into the last one."""
+        owes_pulse = self.is_leased and self._planned_s < self._began_s + 1.5 * self._round_s
+        if not self._windows or owes_pulse or self._timer_s == self._began_s:
             return 1
         return max(math.ceil((self._timer_s - self._began_s) / self._round_s), 1)
 
@@ -237,6 +238,11 @@ class Timetable:
         since_s = self._timer_s - SLEEPER_ROUNDS * self._round_s
         return not self._is_early and (self._sleeper_s > since_s or self._listener_s < since_s)
 
+    def _are_all_leased(self, neighbours: Neighbours) -> bool:
+        """Then they listen throughout, and pulses in the window would only collide."""
+        peers = neighbours.present(self._survey_s) if self.is_leased and not neighbours.crowded else []
+        return bool(peers) and all(self._has_spares(peer.pulsed_s) for peer in peers)
+
     def _heed(self, sender: int, flags: int, sent_s: float) -> None:
         if flags & ANSWERS and (until_s := sent_s + PROMISED_ROUNDS * self._round_s) > self._timer_s:
             self._ready_s[sender] = until_s
@@ -283,7 +289,8 @@ class Timetable:
                 tags = {*map(tag_of, around.neighbours.peers), *[self._tag] * (not self._is_listener)}
                 free = self._choices(tags, math.ceil(from_s / round_s), windows.turns)
                 return windows.start_s(free[int(lot * len(free))] / (windows.turns - 1))
-            if self._has_sleepers and (self._tellings or self._round % RETELL_ROUNDS == 0):
+            is_due = self._tellings or self._round % RETELL_ROUNDS == 0
+            if is_due and self._has_sleepers and not self._are_all_leased(around.neighbours):
                 return windows.start_s(lot) if self.time.is_shared or self._round % 2 else lot * round_s
         turns, part = self._turns[self._survey_s < RUSH_S], part_of(self._tag)
         number = math.ceil(from_s / round_s - (part + 0.5) / PARTS)
