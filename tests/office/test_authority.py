@@ -1,5 +1,6 @@
 """Only the fleet's own office releases a reading."""
 
+import json
 import shutil
 from functools import partial
 
@@ -72,8 +73,17 @@ def test_a_laptop_without_the_key_takes_the_readings_and_releases_none(desk, gat
 
 
 @either_fleet
-def test_a_folder_that_keeps_up_with_the_gateways_for_an_hour_is_the_office_if_none_is_named(desk, gateway):
-    codes = []
+def test_a_trial_that_keeps_up_with_the_gateways_for_hours_gives_no_receipts(desk, gateway):
+    for quarter in range(12):
+        arrive(gateway, quarter, 9000.0 + 900 * quarter)
+        assert "add --take-over" in desk.take("west").output and gateway.new_receipts() == []
+
+
+@either_fleet
+def test_a_folder_of_0_9_0_that_keeps_up_with_the_gateways_for_an_hour_is_the_office_if_none_is_named(desk, gateway):
+    desk.take(desk.listing("crew.csv", some(0, 1)))
+    about, codes = json.loads((path := desk.root / "office" / "run.json").read_text()), []
+    path.write_text(json.dumps({key: about[key] for key in ("version", "scenario", "digest", "engine", "is_real")}))
     for minute in range(0, 50, 5):
         codes += arrive(gateway, minute, 9000.0 + 60 * minute)
         assert "may be a trial" in desk.take("west").output and gateway.new_receipts() == []

@@ -25,7 +25,7 @@ def command(sources: tuple[Path, ...], name: str, out: Path, ours: tuple[Path, .
 
     The field tools, status and readings take that folder. Any order and any repeat give the same rows. Once readings
     are synced there, their receipts are left in the gateway's folder, under receipts/, if it is the fleet's office.
-    That is the one last given --take-over; or else the first that keeps up with the gateways for an hour.
+    That is the one last given --take-over, so add that to your office's first import.
 
     Exits 1 if a file is damaged, incomplete, of another survey, or gives a reading another value. It is named, and all
     the rest is taken.

@@ -7,6 +7,7 @@ nor a new one in its place.
 import json
 import secrets
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -14,8 +15,10 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from icestake.errors import UserError
 from icestake.files import write_whole
 from icestake.office.spool import Arrival
+from icestake.record.office_parts import is_office
 from icestake.stake.uplink.parcels import code_of, sender_of
 from icestake.stake.uplink.seals import sealed, stake_key
+from icestake.world.run_folder import read_run
 
 KEY_FILE, CLAIM_FILE = "office.key", "office.json"  # in the fleet's folder
 _TOKEN_FILE, _SERVED_FILE = "token.txt", "served.txt"
@@ -24,6 +27,13 @@ _QUARTER_S, _LEAST_QUARTERS = 900.0, 4
 
 class NotTheOfficeError(Exception):
     """Its message says why the folder gives no receipts."""
+
+
+def note_earlier_release(out: Path) -> None:
+    """Before the folder is upgraded. Release 0.9.0 named no office, so its loop may run without `--take-over`."""
+    with suppress(UserError, OSError):  # opening the folder says what is wrong
+        if is_office(out) and "format" not in read_run(out):
+            write_whole(out / _SERVED_FILE, b"")
 
 
 def with_seals(codes: Iterable[bytes], arrivals: Iterable[Arrival], key: Ed25519PrivateKey) -> list[bytes]:
@@ -43,7 +53,7 @@ def private_key(path: Path, public: str) -> Ed25519PrivateKey:
 
 
 class Authority:
-    """A fleet whose office nobody has named takes the first folder that has kept up with its gateways for an hour."""
+    """A fleet whose office nobody has named takes a folder of release 0.9.0 that keeps up with it for an hour."""
 
     def __init__(self, scenario: Path, out: Path) -> None:
         self._key, self._out = scenario.with_name(KEY_FILE), out
@@ -61,7 +71,7 @@ class Authority:
 
     def note_import(self, newest_s: float) -> None:
         """Takes the time at which an import's newest parcel reached its gateway."""
-        if not self._claim.exists():
+        if not self._claim.exists() and (self._out / _SERVED_FILE).exists():
             quarters = self._quarters() | {f"{newest_s // _QUARTER_S:.0f}"}
             write_whole(self._out / _SERVED_FILE, "\n".join(sorted(quarters)).encode())
 

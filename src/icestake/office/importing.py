@@ -16,7 +16,7 @@ from tqdm import tqdm
 from icestake.errors import UserError, noted_in
 from icestake.files import listed, readable_bytes, write_whole
 from icestake.office import spool
-from icestake.office.authority import Authority, NotTheOfficeError, with_seals
+from icestake.office.authority import Authority, NotTheOfficeError, note_earlier_release, with_seals
 from icestake.office.belonging import Belonging
 from icestake.office.fetched import read_crew_list, read_host_log, read_saved_disks, read_stake_disk
 from icestake.office.folder import adding, locked, open_office, was_unnamed
@@ -52,6 +52,7 @@ def import_sources(
     """
     problems: list[str] = []
     found = find_sources([*sources, *ours], out, problems)
+    note_earlier_release(out)
     open_office(out, scenario)
     work = _Import(scenario, out, problems, {path.resolve() for _, path in find_sources(ours, out, [])})
     if takes_over:

@@ -49,6 +49,18 @@ def test_a_parcel_goes_round_a_one_way_link_and_its_receipt_comes_back():
     assert (4, parcels.code_of(PARCEL)) in net.run(16)
 
 
+def test_a_parcel_goes_within_three_rounds_of_its_routes_return():
+    for outage in range(70, 94):
+        net = Net(2, links := [(1, 2), (2, 1)])
+        net.run(10)
+        net.links = []
+        net.relays[2].post(PARCEL, frames.ROUTINE)
+        net.run(outage)
+        net.links, net.relays[1] = links, Relay(1, True, MODEL, net.budgets[1], 0)
+        net.run(3)
+        assert net.relays[1].arrived == [PARCEL]
+
+
 def test_relays_that_wake_only_when_they_ask_to_pass_a_stream_in_every_other_round_and_then_rest():
     net, wakes = Net(4, [(a, b) for a in range(1, 5) for b in (a - 1, a + 1) if 1 <= b <= 4]), Counter()
     net.run(10)
