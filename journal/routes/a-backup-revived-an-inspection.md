@@ -12,9 +12,9 @@ A folder that never had the file withdraws nothing. The same facts can be entere
 **What it cannot do.** A restore that also deletes newer files deletes the withdrawal.
 
 **Files from 0.9.0** have no entry, so an independent tester (a model) revived one. Entering each as it is read would miss one that was removed before the first command.
-So the first reader of a folder that has `inspections/` and no register writes a census of the names there. A file that turns up later with no entry lifts nothing, and is named. A backup's own census does not outvote it.
-If the whole folder was removed before then, no census is taken, and a backup still revives them.
+So the first reader of a folder that has no register writes a census of the names in `inspections/`. A file that turns up later with no entry lifts nothing, and is named. A backup's own census does not outvote it.
+At first a folder without `inspections/` got no census, so removing that whole folder still let a backup revive them. It now gets an empty one. A new run begins with an empty `register/`, and needs none.
 
 **Cost.** A copy that has the register and lacks an inspection's file withdraws it, which closes ground.
 
-**Tests.** `test_no_backup_or_other_folder_revives_one_that_was_withdrawn` and `older_than_the_register`.
+**Tests.** `test_no_backup_or_other_folder_revives_one_that_was_withdrawn`, `older_than_the_register` and `removed_with_its_folder`.

@@ -1,6 +1,5 @@
 """Open bugs in what the central map takes readings and inspections to show."""
 
-import shutil
 
 import numpy as np
 from scipy.interpolate import RegularGridInterpolator
@@ -11,7 +10,6 @@ from benchmarks.gaps.judge import play
 from icestake.field.survey import Survey
 from tests.field.crevasses.test_figures import cracked, listing
 from tests.field.support import HOUR_S, write
-from tests.field.zones.test_inspections import gap_run, inspect, open_m
 from tests.open_bugs.marks import expect_failure
 
 
@@ -40,14 +38,3 @@ def test_no_part_of_a_slow_gap_between_two_listed_ones_is_clear(tmp_path, reques
     assert open_m < 100
     expect_failure(request, "gaps side by side blur each other's jumps")
     assert not open_m
-
-
-def test_no_backup_revives_an_inspection_that_was_removed_with_its_folder_before_any_register(tmp_path, request):
-    inspect(run := gap_run(tmp_path))
-    shutil.rmtree(run / "register")  # 0.9.0 wrote the same file, and no register
-    backup = shutil.copytree(run, tmp_path / "backup")
-    shutil.rmtree(run / "inspections")
-    assert open_m(run, 24) == [0]
-    shutil.copytree(backup, run, dirs_exist_ok=True)
-    expect_failure(request, "a folder without inspections gets no census")
-    assert open_m(run, 24) == [0]

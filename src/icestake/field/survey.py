@@ -30,6 +30,7 @@ from icestake.field.past import Past
 from icestake.field.places import TIGHT_M, longest_axis_m
 from icestake.field.plan.terrain import Terrain, read_terrain
 from icestake.field.present import behind_s, is_abandoned, present_s
+from icestake.field.speed_bound import with_raised_bound
 from icestake.field.zones.bars import Bar, Lifts, bars_over, link_bars, pockets
 from icestake.field.zones.broken_links import (
     cut_since_s,
@@ -64,7 +65,7 @@ from icestake.record.pulse import Pulse
 from icestake.record.run import open_run
 from icestake.record.uncollected import LogFills
 from icestake.stake.ledger.records import FIRST_NOTICED
-from icestake.stake.ports import DAY_S
+from icestake.stake.ports import DAY_S, DataSheet
 from icestake.stake.uplink.renewals import lease_s
 from icestake.world.run_folder import KEPT_FOLDER, SCENARIO_FOLDER, read_run
 
@@ -90,7 +91,7 @@ class Survey:
         self.runs = list(runs)
         source = Path(read_run(runs[0]).get("scenario", "scenario"))
         self.name = source.stem if source.stem != "scenario" else source.parent.name or runs[0].resolve().name
-        self.crs, self._first_box, self.sheet = scenario.crs, scenario.box, scenario.sheet
+        self.crs, self._first_box, self.stated = scenario.crs, scenario.box, scenario.sheet
         self.round_s, self.map_scale = scenario.round_s, scenario.map_scale
         self.range_m, self.start = scenario.map_range_m, scenario.start
         self.gps, self.planted_s = scenario.stakes.gps, scenario.stakes.planted_s
@@ -106,7 +107,7 @@ class Survey:
         self._gone: dict[float, dict[str, bool]] = {}
         self._stretched: dict[float, np.ndarray] = {}
         self._seams: dict[float, Seams] = {}
-        setting = hashlib.sha256(repr(run.ids).encode()).digest(), self.sheet, self.round_s, self.range_m
+        setting = hashlib.sha256(repr(run.ids).encode()).digest(), self.stated, self.round_s, self.range_m
         is_large, names = self.record.count("acks") >= _FEWEST_KEPT, self.record.names
         # Stakes that the scenario does not name are numbered as they are met, so no number of theirs can be kept.
         self.kept = Kept(runs[0] / KEPT_FOLDER, setting, lambda: is_large and len(names) == len(run.ids))
@@ -121,6 +122,11 @@ class Survey:
         self.beat_s = lease_s(self.round_s) / SILENT_ROUNDS if self.news else self.round_s  # silence counts in these
         self.behind_s = behind_s(run, runs[0], now_s)
         self.present_s = present_s(run, runs[0], now_s, self.latest_s)
+
+    @cached_property
+    def sheet(self) -> DataSheet:
+        """Steps are still sought by the `stated` one, under which fewer pass for flow."""
+        return with_raised_bound(self.stated, self.past, self.latest_s, self.range_m)
 
     @cached_property
     def box(self) -> tuple[float, float, float, float]:
@@ -158,7 +164,8 @@ class Survey:
 
     @cached_property
     def inventory(self) -> Inventory:
-        return Inventory(self.links, self.sheet, self.range_m, self.published, self.past)
+        m_per_day = self.sheet.terrain.max_speed_m_per_day
+        return Inventory(self.links, self.stated, self.range_m, self.published, self.past, m_per_day)
 
     @cached_property
     def stops(self) -> Stops:
@@ -226,7 +233,7 @@ class Survey:
         return self._seams[t_s]
 
     def _sources(self, t_s: float) -> object:
-        return self.past.mark(t_s), self.ranging.links.digest(t_s), self.ranging.sigma_m
+        return self.past.mark(t_s), self.ranging.links.digest(t_s), self.ranging.sigma_m, self.sheet
 
     def date(self, t_s: float) -> str | None:
         """In ISO 8601, if the scenario has a `start`."""
@@ -526,7 +533,7 @@ class Moment:
     @cached_property
     def _stepped(self) -> Suspects:
         survey, sigma_m = self.survey, self.survey.ranging.sigma_m
-        return stepped_links(survey.links, self.t_s, sigma_m, survey.sheet, self._outran, self.places)
+        return stepped_links(survey.links, self.t_s, sigma_m, survey.stated, self._outran, self.places)
 
     def _outran(self, stakes: np.ndarray, t_s: np.ndarray) -> np.ndarray:
         return self._trail.outran(stakes, t_s)

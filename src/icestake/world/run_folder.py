@@ -70,6 +70,7 @@ def start_run(scenario: Scenario, out: Path, details: dict[str, Any], rejoin: bo
         raise UserError(f"{out} already holds a run ({taken[0]} is there); choose another --out")
     try:
         (out / SCENARIO_FOLDER).mkdir(parents=True, exist_ok=True)
+        (out / REGISTER_FOLDER).mkdir(exist_ok=True)
         for name, content in (scenario.files | scenario.sidecars).items():
             write_whole(out / SCENARIO_FOLDER / name, content)
         write_whole(out / RUN_FILE, json.dumps(description, indent=2).encode() + b"\n")

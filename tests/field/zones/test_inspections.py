@@ -225,6 +225,16 @@ def test_no_backup_revives_a_removed_inspection_that_is_older_than_the_register(
     assert open_m(run, 24) == [80]
 
 
+def test_no_backup_revives_an_inspection_that_was_removed_with_its_folder_before_any_register(tmp_path):
+    inspect(run := gap_run(tmp_path))
+    shutil.rmtree(run / "register")  # 0.9.0 wrote the same file, and no register
+    backup = shutil.copytree(run, tmp_path / "backup")
+    shutil.rmtree(run / "inspections")
+    assert open_m(run, 24) == [0]
+    shutil.copytree(backup, run, dirs_exist_ok=True)
+    assert open_m(run, 24) == [0]
+
+
 def test_one_from_before_the_first_readings_lifts_no_field_of_crevasses_that_opens_later(tmp_path):
     run = write(tmp_path, lambda hour: XY + np.outer(hour / 240 * ((XY[:, 0] + 22) // 45), (1, 0)), 96)
     record_inspection([run], 0.0, 999 * HOUR_S, NOTE, shapely.box(-99, -99, 600, 600))

@@ -17,7 +17,7 @@ _JUMP_M = 2.5  # the same for the median of many stakes, which share about half 
 _FAR_M = 15.0  # under half of a bar's half-width: a hazard that is drawn so far off is still barred
 _FEWEST_REPLANTED, _MOST_EVES = 6, 16
 _TOGETHER = 0.02  # of the time between two searches: stakes that leave within it share an eve
-_STEADY_DAYS = 5.0  # any shorter drift is mostly error, and is not continued
+_STEADY_DAYS = 5.0  # any shorter drift is mostly error, and is not continued unless it went far
 _FLOW_DAYS = 10.0  # the flow is the mean velocity of about this long
 _FLOW_SPANS = 3  # between searches, from which a new crevasse takes its flow
 _FLOW_ERROR_M_PER_DAY = 0.1  # a metre in those days
@@ -114,7 +114,7 @@ class Drift(NamedTuple):
 
     @property
     def _steady_flow(self) -> np.ndarray:
-        return self.flow * (self.timed_days >= _STEADY_DAYS)
+        return self.flow * (self.timed_days >= _STEADY_DAYS or np.hypot(*self.flow) * self.timed_days > _FAR_M)
 
     def _knowing(self, flow: np.ndarray) -> "Drift":
         is_better = self.timed_days < _STEADY_DAYS and flow.any()

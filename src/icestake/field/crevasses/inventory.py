@@ -93,12 +93,13 @@ class Inventory:
         range_m: float,
         published: Callable[[float], Published],
         past: Past | None = None,
+        m_per_day: float = 0.0,
     ) -> None:
-        """Given the `past` that was `published`, it keeps its work with that."""
+        """Given the `past` that was `published`, it keeps its work with that. `m_per_day` is a raised speed bound."""
         self._links, self._sheet, self._range_m, self._published = links, sheet, range_m, cache(published)
-        self._m_per_day, self._pairs = sheet.terrain.max_speed_m_per_day, links.pairs
+        self._m_per_day, self._pairs = max(sheet.terrain.max_speed_m_per_day, m_per_day), links.pairs
         self._kept = past.kept if past else NOTHING_KEPT
-        self._sources = cache(lambda t_s: past and (past.mark(t_s), links.digest(t_s)))
+        self._sources = cache(lambda t_s: past and (past.mark(t_s), links.digest(t_s), m_per_day))
         self._stocks: dict[float, Stock] = {}  # at the fixed searches
         self._listings: dict[tuple[float, int], _Listing] = {}
         self._earlier: dict[float, Ranging] = {}  # one at a time, since each may be a copy of most readings

@@ -1,8 +1,8 @@
 """Crews' inspections. Each is one JSON file in RUN/inspections/, which is never changed.
 
 Empty files in RUN/register/ say which were entered in that folder, and which were withdrawn. So a file that was
-removed differs from one that never came, and no older copy of it undoes its withdrawal. A folder whose
-inspections are older than its register gets a census of them, which does the same for one that was removed before.
+removed differs from one that never came, and no older copy of it undoes its withdrawal. A folder that was
+begun without a register gets a census of its inspections, which does the same for one that was removed before.
 """
 
 import hashlib
@@ -96,7 +96,8 @@ def _register(run: Path, entry: str, content: bytes = b"") -> None:
 def _censuses(run: Path) -> list[set[str]]:
     """The first reader takes one. A backup that is copied over the folder may bring another."""
     with suppress(OSError):
-        if (run / INSPECTIONS_FOLDER).is_dir() and not any((run / REGISTER_FOLDER).glob("[!.]*")):
+        register = run / REGISTER_FOLDER
+        if not register.exists() or ((run / INSPECTIONS_FOLDER).is_dir() and not any(register.glob("[!.]*"))):
             content = "".join(sorted(f"{path.stem}\n" for path in listed(run / INSPECTIONS_FOLDER, "*.json")))
             _register(run, _name_of(os.fsencode(content)) + _CENSUS, os.fsencode(content))
     censuses = []

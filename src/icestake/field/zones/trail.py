@@ -67,14 +67,15 @@ class Trail(NamedTuple):
         return np.maximum(np.searchsorted(self.times_s, t_s, side="right") - 1, 0)
 
     def outran(self, stakes: np.ndarray, t_s: np.ndarray) -> np.ndarray:
-        """Whether each of these stakes went further than ice can, around its time."""
-        stop = self.stop_before(t_s)
+        """Whether each of these stakes went further than ice can around its time, or back against its flow."""
+        stop, own = self.stop_before(t_s), np.arange(len(stakes))
         first, last = np.maximum(stop - 1, 0), np.minimum(stop + 1, len(self.places) - 1)
-        steps_m = [
-            self.places[to][stake] - self.places[at][stake] for stake, at, to in zip(stakes, first, last, strict=True)
-        ]
-        days = (self.times_s[last] - self.times_s[first]) / DAY_S
-        return np.hypot(*np.reshape(steps_m, (-1, 2)).T) > self.m_per_day * days + SLACK_M
+        at = np.array([xy[stakes] for xy in self.places]) @ (1, 1j)
+        step_m, days = at[last, own] - at[first, own], (self.times_s[last] - self.times_s[first]) / DAY_S
+        course = np.nansum(np.exp(1j * np.angle(np.diff(at, axis=0))), axis=0)  # in which a gap's jump counts little
+        has_flowed = np.abs(course) > np.isfinite(at).sum(axis=0) / 3
+        is_back = has_flowed & ((step_m * course.conj()).real < -SLACK_M * np.abs(course))
+        return is_back | (np.abs(step_m) > self.m_per_day * days + SLACK_M)
 
     def starting(self, t_s: float, xy: np.ndarray) -> "Trail":
         """From that time on, when the stakes stood at `xy`."""
