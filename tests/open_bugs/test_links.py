@@ -1,6 +1,5 @@
 """Open bugs in what the central map takes readings and inspections to show."""
 
-
 import numpy as np
 from scipy.interpolate import RegularGridInterpolator
 

@@ -153,6 +153,18 @@ def test_no_stake_that_was_dead_from_the_start_stands_on_clear_ground(tmp_path, 
     assert not is_clear[dead].any() and is_clear[~dead].mean() > 0.9 and not ground.unplaced
 
 
+@pytest.mark.parametrize("others", ["early", "late too"])
+def test_a_late_stake_that_is_never_heard_is_barred_where_the_ice_has_carried_its_waypoint(tmp_path, others):
+    dead = np.arange(len(XY)) == 13
+    planted_h = 26 * 24 * (dead | (others == "late too"))
+    told = {"planted_s": planted_h * HOUR_S, "terrain": {"max_speed_m_per_day": 28}}
+    run = write(
+        tmp_path, lambda hour: XY + 14 * hour / 24 * EAST, 672, 6, lambda hour: ~dead & (hour > planted_h), **told
+    )
+    is_clear = shapely.intersects_xy(grounds(run, 672)[0].clear, *(XY + 14 * 28 * EAST).T)
+    assert not is_clear[dead].any() and is_clear[~dead].mean() > 0.9
+
+
 @pytest.mark.parametrize("replanted_m", [0, -9])
 def test_a_narrow_gap_that_opens_behind_a_block_while_its_stakes_are_off_is_barred(tmp_path, replanted_m):
     """By 3 m, in an outage of 30 days. The searches are allowed to list it."""

@@ -23,18 +23,28 @@ def unheard_places(
 ) -> dict[int, shapely.Geometry]:
     """For each of these `stakes`, its waypoint and as far from it as its neighbours were first found from theirs.
 
-    From then on that ground rides with the ice.
+    From then on that ground rides with the ice. A late stake's waypoint has ridden with it since the start.
     """
+    places = _since(planted_s, stakes, waypoints, trail)
+    for stake, area in _since(0 * planted_s, stakes[planted_s[stakes] > trail.times_s[0]], waypoints, trail).items():
+        places[stake] = area.union(places[stake]) if stake in places else area
+    return places
+
+
+def _since(from_s: np.ndarray, stakes: np.ndarray, waypoints: np.ndarray, trail: Trail) -> dict[int, shapely.Geometry]:
     found: list[int] = []
     areas, stops = [], []
     for stop, (t_s, xy) in enumerate(zip(trail.times_s, trail.places, strict=True)):
-        due = np.setdiff1d(stakes[planted_s[stakes] <= t_s], found)
+        due = np.setdiff1d(stakes[from_s[stakes] <= t_s], found)
         if not len(due):
             continue
         most_m = trail.range_m + trail.m_per_day * t_s / DAY_S  # any further is a slip in that neighbour's waypoint
         off_m = xy[: len(waypoints)] - waypoints
-        for stake, near in zip(due.tolist(), trail.nearest(waypoints[due], stop), strict=True):
-            if np.hypot(*(xy[near[0]] - waypoints[stake])) <= _IN_REACH * trail.range_m:
+        planned = trail._replace(places=[waypoints + 0 * off_m])
+        beside = np.hstack([trail.nearest(waypoints[due], stop), planned.nearest(waypoints[due], 0)])
+        for stake, near in zip(due.tolist(), beside, strict=True):
+            away_m = np.hypot(*(np.vstack([xy[near], planned.places[0][near]]) - waypoints[stake]).T)
+            if (away_m <= _IN_REACH * trail.range_m).any():
                 shifts_m = np.vstack([(0, 0), off_m[near][np.hypot(*off_m[near].T) <= most_m]])
                 found.append(stake)
                 areas.append(shapely.multipoints(waypoints[stake] + shifts_m).convex_hull)
