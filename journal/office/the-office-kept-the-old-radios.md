@@ -8,6 +8,6 @@ Entry: new
 
 **Fix.** It also keeps the longest radio range, the highest noise and the shortest range of a link there. These are all the keys of the radios that field tools read.
 
-**Cost.** A longer range never opens more ground at the office, and a change that is called off stays in its scenario.
+**Cost.** A longer range never opens more ground at the office. A change that was called off [stayed in its scenario](a-called-off-notice-stayed.md) too.
 
 **Test:** `test_the_office_judges_by_the_worst_radios_that_stakes_were_told_of`.

@@ -9,6 +9,8 @@ from click.testing import CliRunner
 
 from icestake.cli import main
 from icestake.engines.device.config import config_of, load_config
+from icestake.errors import UserError
+from icestake.field.plan.folder import refuse_to_replace
 from icestake.fleet.handheld import HandheldFile
 from icestake.world.document import read_document
 from icestake.world.scenario import load_scenario
@@ -119,3 +121,52 @@ def test_a_late_stakes_waypoint_is_where_its_altitude_is(tmp_path):
 @pytest.mark.parametrize(("more", "code"), [([], 2), (["--private-link"], 0)])
 def test_a_radio_beyond_loopback_must_be_on_a_private_link(tmp_path, more, code):
     assert provision(tmp_path, "--start", "2027-07-03", "--radio", "udp://192.0.2.1:7000", *more).exit_code == code
+
+
+def fleet_of(folder, ids, *options):
+    """The first stake has a receiver."""
+    stakes = [
+        {"id": name, "x": 425e3 + 50 * n, "y": 5150e3, "z": 2900, "gps": int(not n)} for n, name in enumerate(ids)
+    ]
+    path, out = support.write(folder, stakes, {}, crs="EPSG:32632"), folder / "fleet"
+    result = CliRunner().invoke(main, ["provision", str(path), "--out", str(out), "--start", "2027-07-03", *options])
+    assert result.exit_code == 0, result.output
+    return out
+
+
+def written_for(fleet, name):
+    path = fleet.parent / "spare.toml"
+    CliRunner().invoke(main, ["stake", str(path), "--write", name, "--scenario", str(fleet / "scenario.toml")])
+    return load_config(path)
+
+
+def test_a_fat_card_can_hold_every_folder(tmp_path):
+    ids = ["plain", "a1", "A1", "N:3", "why?", "a\\b", "end.", "aux", "COM1.x", "Manifest.CSV"]
+    fleet = fleet_of(tmp_path, ids)
+    names = {load_config(path).told.id: path.parent.name for path in fleet.glob("*/stake.toml")}
+    assert len({name.lower() for name in names.values()}) == len(ids)
+    assert [each for each in ids if names[each] == each] == ["plain"]
+    assert all(name.replace("-", "_").isidentifier() for name in names.values())
+
+
+def test_a_replacement_finds_its_file_under_the_name_that_an_earlier_release_gave_it(tmp_path):
+    fleet = fleet_of(tmp_path, ["a", "N:3", "z"])
+    own = next(fleet.glob("N*")).rename(fleet / "N:3") / "stake.toml"
+    own.write_text(own.read_text().replace("ttyUSB0", "ttyS7"))
+    assert written_for(fleet, "N:3").devices.radio == "/dev/ttyS7"
+
+
+def test_an_added_receiver_gets_the_fleets_port(tmp_path):
+    fleet = fleet_of(tmp_path, ["a", "b"], "--gps", "/dev/gps")
+    (fleet / "stakes.csv").write_text("id,x,y,z,gps\na,425000,5150000,2900,1\nnew,425040,5150030,2900,1\n")
+    assert written_for(fleet, "new").devices.gps == "/dev/gps"
+
+
+def test_the_handhelds_link_is_as_private_as_the_stakes(tmp_path):
+    path = fleet_of(tmp_path, ["a", "b"], "--radio", "udp://127.0.0.1:22001", "--private-link") / "handheld.toml"
+    assert read_document(path, HandheldFile).devices.private_link
+
+
+def test_no_plan_replaces_a_fleets_scenario(tmp_path):
+    with pytest.raises(UserError, match="belongs to a fleet"):
+        refuse_to_replace(fleet_of(tmp_path, ["a", "b"]), [], overwrite=True)

@@ -416,3 +416,28 @@ def test_calling_a_notice_off_keeps_what_stakes_once_ran_on(fleet, monkeypatch):
 def test_a_slip_of_a_unit_or_a_digit_is_not_signed(fleet, change):
     result = settings(fleet, change, "--collected")
     assert result.exit_code == 2 and change.partition("=")[0] in result.output and not list(fleet.glob("*.notice"))
+
+
+def rebooted(fleet, load, ahead_s):
+    """It knew of the notice before that was due, and boots with its clock so far ahead of its timer."""
+    Updates(load, clock := Clock(), [fleet])
+    own = Clock()
+    own.timer_s, own.now_s = clock.timer_s, lambda: clock.t_s + ahead_s
+    return clock, Updates(load, own)
+
+
+def test_a_stake_that_boots_with_its_clock_far_ahead_takes_no_notice_early(fleet):
+    load, other = two_stakes(fleet)
+    clock, fast = rebooted(fleet, load, 30 * 86400.0)
+    assert converse(clock, 60, fast) == [{}]
+    assert converse(clock, 60, fast, neighbour := Updates(other, clock, [fleet])) == [{}, {}]
+    fast.lead_s, clock.t_s = -30 * 86400.0, 3 * 86400.0
+    assert converse(clock, 1, fast, neighbour) == [{BOUND: 6}] * 2
+
+
+@pytest.mark.parametrize("is_alone", [False, True])
+def test_a_stake_that_was_off_at_a_change_still_makes_it(fleet, is_alone):
+    load, other = two_stakes(fleet)
+    clock, late = rebooted(fleet, load, 3 * 86400.0)
+    (neighbour := Updates(other, clock, [fleet])).lead_s = 3 * 86400.0
+    assert (converse(clock, 241, late) if is_alone else converse(clock, 2, late, neighbour))[0] == {BOUND: 6}

@@ -127,7 +127,7 @@ def test_another_surveys_list_is_refused_though_its_stakes_have_the_same_ids(des
 
 @pytest.mark.parametrize(("survey", "taken"), [(None, len(READINGS)), ("last season's", 0)])
 def test_a_copy_of_a_stakes_readings_is_taken_only_by_its_own_survey(desk, monkeypatch, survey, taken):
-    monkeypatch.setattr(collection, "read_fetched", lambda _: (READINGS, set(), None))
+    monkeypatch.setattr(collection, "read_fetched", lambda _: (READINGS, set(), None, []))
     config = SimpleNamespace(
         told=replace(desk.told[0], survey=survey or desk.told[0].survey), disk=desk.path, survey="ours"
     )

@@ -10,12 +10,14 @@ import pyarrow as pa
 import pytest
 
 from icestake.office import importing
-from icestake.stake.ledger.disk import Changes
+from icestake.stake.ledger.disk import Changes, Entry
+from icestake.stake.ports import Reading, address
+from icestake.stake.uplink.parcels import Item, pack_items, with_serial
 from icestake.storage.csv_file import write_csv
 from icestake.storage.holdings import held_table
 from icestake.storage.lists import as_list
-from tests.office.desk import START, Desk, contents, parcel, some, values
-from tests.office.surveys import icestake, rows_of
+from tests.office.desk import START, A, B, Desk, contents, parcel, some, values
+from tests.office.surveys import X, icestake, rows_of
 
 
 @pytest.fixture
@@ -232,3 +234,38 @@ def test_what_a_gateway_warns_of_is_shown_by_every_import(desk):
     desk.gateway("west", 0, 9000.0, parcel(some(0, 3)))
     (desk.root / "west" / "problems.txt").write_text("notice 3 was passed over\n")
     assert all("notice 3 was passed over" in desk.take("west").stderr for _ in range(2))
+
+
+OFFER = Entry(B, Reading(A, B, 700.0, 44.5, "tape"), unconfirmed=True)
+
+
+@pytest.mark.parametrize("is_refused", [True, False])
+def test_a_submission_whose_outcome_a_copy_cannot_know_is_named_until_another_source_has_it(desk, is_refused):
+    with closing(desk.disk("data")) as disk:
+        disk.commit(Changes(add=some(0, 2), enter=[OFFER]))
+        shutil.copytree(desk.root / "data", desk.root / "stick")
+        disk.commit(Changes(drop=[OFFER]) if is_refused else Changes(confirmed=[OFFER]))
+    result = desk.take("stick")
+    assert result.exit_code == 1 and "'tape' (44.5 m" in result.output and desk.held() == values(some(0, 2))
+    assert desk.take("stick", "data").exit_code == is_refused
+    assert desk.held() == values(some(0, 2) + [OFFER.reading] * (not is_refused))
+
+
+def test_a_submission_is_taken_if_its_confirmation_may_be_in_a_lost_log(desk):
+    with closing(desk.disk("data", is_counted=True)) as disk:
+        disk.commit(Changes(enter=[OFFER]))
+    with closing(desk.disk("data", is_counted=True)) as disk:
+        disk.commit(Changes(confirmed=[OFFER]))
+        shutil.copytree(desk.root / "data", desk.root / "stick", ignore=shutil.ignore_patterns("*-wal", "*-shm"))
+    assert desk.take("stick").exit_code == 1 and desk.held() == values([OFFER.reading])
+
+
+def test_news_of_a_stake_that_is_added_later_leaves_the_same_rows_as_if_it_had_been_there(desk):
+    (items,) = pack_items(A, 600.0, [Item(590.0, address("new"), "opening", True)], 120)
+    desk.gateway("west", 0, 900.0, with_serial(items, 1, True))
+    assert desk.take("west").exit_code == 1
+    lines = (table := desk.path.with_name("stakes.csv")).read_text().splitlines()
+    added = dict(zip(lines[0].split(","), lines[-1].split(","), strict=True)) | {"id": "new", "x": str(X + 99)}
+    table.write_text("\n".join([*lines, ",".join(added.values())]))
+    assert desk.take("west").exit_code == desk.take("west", out="fresh").exit_code == 0
+    assert desk.rows()["news"] == desk.rows("fresh")["news"] != []

@@ -28,19 +28,17 @@ from icestake.field.ground import Ground
 from icestake.field.handheld_map import blank_map
 from icestake.field.plan.terrain import read_terrain
 from icestake.files import write_whole
+from icestake.fleet.folder_names import folder_name
 from icestake.fleet.rounds import refuse_short_rounds
 from icestake.office.authority import KEY_FILE
 from icestake.stake.ports import address
 from icestake.stake.uplink.seals import stake_key
 from icestake.storage.csv_file import write_csv
-from icestake.storage.sqlite import disk_path
 from icestake.world.scenario import SCENARIO_FILE, Scenario, load_scenario
 
 STAKE_FILE, HANDHELD_FILE, GROUND_FILE = "stake.toml", "handheld.toml", "ground.json"
 MANIFEST_FILE, WAYPOINTS_FILE = "manifest.csv", "planting.gpx"
 PROVISIONED = b"# The scenario of a provisioned fleet. Its stakes' files hold the fleet's keys too.\n"
-_LONGEST_NAME_BYTES = 200
-_OWN_SUFFIXES = (".toml", ".json", ".csv", ".gpx", ".key", ".notice")
 
 Devices = Mapping[str, object]
 
@@ -75,7 +73,9 @@ def provision(
         refuse_short_rounds(sample.told, scenario.stakes.xy, scenario.name)
         fleet.write_waypoints()
         ports = {"radio": "/dev/ttyUSB0", "gps": "/dev/ttyACM0"}
-        fleet.write_handheld("handheld", ports | {key: given[key] for key in (*ports, "secret") if key in given})
+        fleet.write_handheld(
+            "handheld", ports | {key: given[key] for key in (*ports, "secret", "private_link") if key in given}
+        )
 
 
 @contextmanager
@@ -109,13 +109,6 @@ def receipt_setting(key: Ed25519PrivateKey, stake_id: str) -> dict[str, Any]:
 def _write_device(path: Path, text: str) -> None:
     path.touch(mode_of(text))
     path.write_text(text, encoding="utf-8")
-
-
-def folder_name(stake_id: str, scenario: Scenario) -> str:
-    """The id, unless that cannot name a folder or may name one of the survey's own files."""
-    is_plain = stake_id.isprintable() and "/" not in stake_id and len(stake_id.encode()) <= _LONGEST_NAME_BYTES
-    is_taken = stake_id.endswith(_OWN_SUFFIXES) or stake_id in scenario.files or stake_id in scenario.sidecars
-    return stake_id if is_plain and not is_taken and stake_id[0] != "." else disk_path(Path(), stake_id).stem
 
 
 class Fleet:

@@ -12,7 +12,8 @@ from icestake.engines.air.ports import LOOPBACK, RadioPort, SensorPort
 from icestake.engines.air.server import AirServer, Kit, Team
 from icestake.errors import UserError
 from icestake.field.survey import time_text
-from icestake.fleet.provision import HANDHELD_FILE, STAKE_FILE, Devices, folder_name, new_fleet
+from icestake.fleet.folder_names import folder_name
+from icestake.fleet.provision import HANDHELD_FILE, STAKE_FILE, Devices, new_fleet
 from icestake.world.scenario import SCENARIO_FILE, Scenario, load_scenario
 
 AIR_FILE, PLACE_FILE = "air.json", "at.txt"

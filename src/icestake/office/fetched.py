@@ -34,18 +34,20 @@ def surveys_of(marks: Iterable[bytes], name_now: str | None) -> list[str]:
     return surveys
 
 
-def read_stake_disk(path: Path, scenario: Scenario, belonging: Belonging, problems: list[str]) -> list[Reading]:
-    """Of any format."""
-    readings, marks, problem = read_fetched(path)
+def read_stake_disk(
+    path: Path, scenario: Scenario, belonging: Belonging, problems: list[str]
+) -> tuple[list[Reading], list[Reading]]:
+    """Of any format. Its readings, and the submissions that it was still offering."""
+    readings, marks, problem, offers = read_fetched(path)
     for theirs in (surveys := surveys_of(marks, scenario.survey)):
         belonging.refuse_other(path, theirs)
-    if not (surveys or readings):
+    if not (surveys or readings or offers):
         raise UserError(f"{path} gives no readings and no survey ({problem or 'was its -wal file left behind?'})")
     if not surveys:
         belonging.refuse_unmarked(path, f" that can be read ({problem})" if problem else "")
     if problem:
         problems.append(f"{path} cannot be read whole ({problem}); its {len(readings):,} sound readings were taken")
-    return readings
+    return readings, offers
 
 
 def read_saved_disks(path: Path, scenario: Scenario, belonging: Belonging, problems: list[str]) -> list[Reading]:

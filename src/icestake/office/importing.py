@@ -22,7 +22,7 @@ from icestake.office.fetched import read_crew_list, read_host_log, read_saved_di
 from icestake.office.folder import adding, locked, open_office, was_unnamed
 from icestake.office.intake import TABLES, Intake
 from icestake.office.sources import Kind, find_sources
-from icestake.office.tables import Tables, read_part
+from icestake.office.tables import Tables, read_part, read_parts
 from icestake.record.office_parts import Count, as_text, flaws_of, parsed, read_counts, shortfalls
 from icestake.stake.ledger.disk import reading_id
 from icestake.stake.ports import Reading
@@ -64,6 +64,8 @@ def import_sources(
         if len(work.intake) >= _BATCH_ROWS:
             work.commit()
     work.commit()
+    with noted_in(problems):
+        work.name_open_offers()
     if work.newest_s > -math.inf:
         with locked(out):
             work.authority.note_import(work.newest_s)
@@ -83,6 +85,7 @@ class _Import:
         self._is_real, self._was_unnamed = False, was_unnamed(out)
         self._due: dict[Path, tuple[int, bytes]] = {}  # receipts: their count and their text
         self._givers: list[tuple[Path, list[Reading]]] = []  # of the intake's readings
+        self._offers: list[tuple[Path, Reading]] = []
 
     def read(self, kind: Kind, path: Path) -> None:
         """Takes all that is sound of it, and then raises `UserError` if there was more."""
@@ -94,9 +97,13 @@ class _Import:
                 self._read_office(path)
             elif kind == Kind.PARCELS:
                 self._read_parcels(path)
+            elif kind == Kind.DISK:
+                readings, offers = read_stake_disk(path, self._scenario, self._belonging(path), self._problems)
+                intake.add_readings(readings)
+                self._offers += [(path, each) for each in offers]
+                self.files += 1
             else:
-                others = {Kind.LIST: read_crew_list, Kind.DUMP: read_saved_disks, Kind.HOST_LOG: read_host_log}
-                read = others.get(kind, read_stake_disk)
+                read = {Kind.LIST: read_crew_list, Kind.DUMP: read_saved_disks, Kind.HOST_LOG: read_host_log}[kind]
                 intake.add_readings(read(path, self._scenario, self._belonging(path), self._problems))
                 self.files += 1
         except OSError as error:
@@ -139,6 +146,18 @@ class _Import:
             except OSError as error:
                 self._problems.append(f"{path} was taken, but its receipts cannot be written: {error.strerror}")
         self.intake, self._due, self._givers = Intake(self._ids, self.intake.misdated), {}, []
+
+    def name_open_offers(self) -> None:
+        """Each may have been confirmed or refused since its disk was copied. Only another source can tell."""
+        keys = {each.key for _, each in self._offers}
+        for rows in read_parts(self._out, "collected") if keys else ():
+            keys -= set(rows["reading"].to_pylist())
+        self._problems += [
+            f"{path} was copied before the submission {each.key!r} ({each.range_m} m to {self._ids.get(each.b)!r}) was "
+            "confirmed or refused, so that is left out. If it was confirmed, import a later copy, or the other end's"
+            for path, each in self._offers
+            if each.key in keys
+        ]
 
     def _belonging(self, path: Path) -> Belonging:
         return Belonging(self._scenario.designation, self._was_unnamed, path.resolve() in self._ours)

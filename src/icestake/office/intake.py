@@ -154,9 +154,9 @@ class Intake:
         rows["reported"] += [common | alarm._asdict() | {"about": self._ids[alarm.about]} for alarm in alarms]
         serial, is_first = parcels.serial_of(parcel)
         rows["news"] += [
-            common | {"serial": serial, "is_first": is_first, "of_s": t_s, "about": self._ids.get(about), "kind": kind}
+            common | {"serial": serial, "is_first": is_first, "of_s": t_s, "about": self._ids[about], "kind": kind}
             for t_s, about, kind, raised in items
-            if serial and (raised or parcel[0] == parcels.ITEMS)
+            if serial and len(known) == len(items) and (raised or parcel[0] == parcels.ITEMS)
         ]
         return len(known) == len(items)
 

@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from icestake.files import readable_bytes
-from icestake.stake.ledger.disk import each_once, reading_id
+from icestake.stake.ledger.disk import Entry, each_once, reading_id
 from icestake.stake.ports import Reading
 from icestake.storage import twin, wal
 from icestake.storage.salvage import DISK_NAME, log_of, salvage
@@ -20,6 +20,7 @@ class Fetched(NamedTuple):
     readings: list[Reading]
     surveys: set[bytes]  # the marks in the file and in its log, as far as they can be read
     problem: str | None  # why there may have been more readings
+    offers: list[Reading]  # submissions that were promised to nobody, and may yet be refused
 
 
 def read_fetched(path: Path) -> Fetched:
@@ -42,8 +43,11 @@ def read_fetched(path: Path) -> Fetched:
             problem = problem or f"{log_of(path)} is of an earlier copy, and the disk's own log is missing"
         if not image:  # SQLite deletes the log of an empty file
             readings, problem = each_once(sound_entries(whole, owner), owner), f"{path} is empty"
-        readings += _hidden_by_the_log(alone, owner, readings) if log else []
+        readings += (hidden := _hidden_by_the_log(alone, owner, readings) if log else [])
         commits = int.from_bytes(read_slot(copy, COMMITS_SLOT))
+        offers = (
+            set() if hidden else _offers(sound_entries(copy, owner), owner) - _firm(sound_entries(alone, owner), owner)
+        )
         surveys = {read_slot(each, SURVEY_SLOT) for each in (copy, alone, whole)} - {b""}
     if wal.is_behind(log, index) or (is_open and not log):
         problem = f"{log_of(path)} is missing, cut short or damaged"
@@ -54,7 +58,17 @@ def read_fetched(path: Path) -> Fetched:
         ids = set(map(reading_id, readings))
         readings += [each for each in each_once(kept.held, owner) if reading_id(each) not in ids]
         surveys |= {kept.survey} - {b""}
-    return Fetched(readings, surveys, problem and problem.replace(str(copy), str(path)))
+    offers = set() if problem else offers - _firm(kept.held, owner)  # damage may hide a confirmation
+    firm = [each for each in readings if each not in offers]
+    return Fetched(firm, surveys, problem and problem.replace(str(copy), str(path)), sorted(offers))
+
+
+def _offers(entries: list[Entry], owner: int) -> set[Reading]:
+    return {each.reading for each in entries if each.reading.key and each.is_asked_by(owner)} - _firm(entries, owner)
+
+
+def _firm(entries: list[Entry], owner: int) -> set[Reading]:
+    return {each.reading for each in entries if each.collected or (each.is_asked_by(owner) and not each.unconfirmed)}
 
 
 def _files_of(path: Path) -> tuple[bytes, bytes, bytes]:

@@ -24,7 +24,7 @@ from icestake.storage.salvage import named_owner
 def copy_readings(config: Config, out: Path, ids: Mapping[int, str], say: Callable[[str], None]) -> int:
     """All that is sound on the disk, whether or not the stake runs. The stake is not told."""
     try:
-        readings, marks, problem = read_fetched(config.disk)
+        readings, marks, problem, offers = read_fetched(config.disk)
     except OSError as error:
         raise UserError(f"cannot read the stake's disk {config.disk}: {error.strerror}") from error
     refuse_other_table(out)
@@ -35,6 +35,8 @@ def copy_readings(config: Config, out: Path, ids: Mapping[int, str], say: Callab
     for damaged in listed(config.disk.parent, f"{glob.escape(config.disk.name)}*.damaged"):
         if named_owner(damaged) is not None:
             say(f"{damaged} was set aside as damaged. Its sound readings were kept, and neighbours refill the rest.")
+    for offer in offers:
+        say(f"The submission {offer.key!r} ({offer.range_m} m) is left out, since the other end has not confirmed it.")
     if lacking and not problem:
         say(f"The list that was there has {lacking:,} readings that this one lacks, and is now {earlier}.")
     if problem:

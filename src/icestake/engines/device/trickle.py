@@ -101,7 +101,7 @@ class Trickle:
 
     def speak(self, t_s: float, clock_s: float, pay: Callable[[int], bool]) -> list[bytes]:
         """Once a round. `pay` takes a payload's size out of the budget, if that has it."""
-        since_s = t_s - FORGET_INTERVALS * self._longest_s
+        since_s = t_s - self.memory_s
         self.neighbours = {sender: each for sender, each in self.neighbours.items() if each.heard_s >= since_s}
         sent = []
         for place in sorted(self._unsent | (self._asked if self._rng.random() < 0.5 else set())):
@@ -118,9 +118,18 @@ class Trickle:
                 self._advert_s = t_s + self._interval_s * self._rng.uniform(0.5, 1.0)
         return sent
 
+    @property
+    def memory_s(self) -> float:
+        """A neighbour that is unheard for so long is gone."""
+        return FORGET_INTERVALS * self._longest_s
+
+    def clocks_s(self, t_s: float) -> list[float]:
+        """The neighbours'."""
+        return [each.clock_s + t_s - each.heard_s for each in self.neighbours.values()]
+
     def agreed_s(self, t_s: float, clock_s: float) -> float:
         """The median of the clocks in earshot, so that a stake with a wrong one changes with the rest."""
-        others = [each.clock_s + t_s - each.heard_s for each in self.neighbours.values()]
+        others = self.clocks_s(t_s)
         middle = statistics.median_low([clock_s, *others]), statistics.median_high([clock_s, *others])
         return min(max(clock_s, middle[0]), middle[1])
 

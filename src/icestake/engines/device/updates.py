@@ -4,6 +4,7 @@ import logging
 import math
 import os
 import random
+import statistics
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import replace
@@ -64,6 +65,10 @@ class Updates:
         self._restore()
         with suppress(OSError):
             self._in_force = self._in_force_path.read_bytes()
+        self._pending_path, self._pending = self._path.with_suffix(".pending"), b""
+        with suppress(OSError):
+            self._pending = self._pending_path.read_bytes()
+        self._pending_at_boot = self._pending
         self._changes: Changes = {}
         self._problems: dict[str, str] = {}  # by topic
         self.apply()
@@ -98,6 +103,7 @@ class Updates:
         if not self._key:
             return False
         self._note_in_force()
+        self._note_pending()
         self._keep_spare()
         before, changes = self.config, dict(self._trickle.notice.changes_at(self._agreed_s()))
         self._change_release(str(changes.pop(RELEASE, self._handover.first)))
@@ -138,12 +144,27 @@ class Updates:
         return max(self._clock.now_s() + self.lead_s, self._least_s())
 
     def _agreed_s(self) -> float:
-        return max(self._trickle.agreed_s(self._clock.timer_s(), self._own_s()), self._least_s())
+        """A clock that passed the notice's time while the device was off may be wrong. It counts only once alone."""
+        trickle, timer_s = self._trickle, self._clock.timer_s()
+        agreed_s = trickle.agreed_s(timer_s, self._own_s())
+        is_doubted = trickle.notice.at_s > 0 and trickle.notice.signed == self._pending_at_boot
+        if is_doubted and timer_s < self._booted_s + trickle.memory_s:
+            agreed_s = statistics.median_high(trickle.clocks_s(timer_s) or [-math.inf])
+        return max(agreed_s, self._least_s())
+
+    def _note_pending(self) -> None:
+        notice = self._trickle.notice
+        if self._own_s() < notice.at_s:
+            self._pending_at_boot = b""
+        if (pending := notice.signed if self._agreed_s() < notice.at_s else b"") != self._pending:
+            with suppress(OSError):  # reported with the notice itself
+                write_whole(self._pending_path, pending)
+                self._pending = pending
 
     def _note_in_force(self) -> None:
         """Once a neighbour has seen the notice's time come too, no clock that goes back undoes it."""
         notice, timer_s = self._trickle.notice, self._clock.timer_s()
-        others_s = (each.clock_s + timer_s - each.heard_s for each in self._trickle.neighbours.values())
+        others_s = self._trickle.clocks_s(timer_s)
         is_due = notice.number and min(self._agreed_s(), max(others_s, default=-math.inf)) >= notice.at_s
         if is_due and notice.signed != self._in_force:
             with suppress(OSError):  # reported with the notice itself

@@ -10,6 +10,8 @@ from icestake.errors import UserError
 from icestake.field.plan.raster import variable_of
 from icestake.field.plan.terrain import ELEVATION_FILE, OUTLINE_FILE
 from icestake.files import identity
+from icestake.office.authority import KEY_FILE
+from icestake.world.run_folder import RUN_FILE, SCENARIO_FOLDER
 from icestake.world.scenario import SCENARIO_FILE
 
 FILES = (SCENARIO_FILE, "stakes.csv", "plan.png", OUTLINE_FILE, ELEVATION_FILE)
@@ -29,5 +31,11 @@ def refuse_to_replace(folder: Path, inputs: Iterable[Path], overwrite: bool) -> 
     taken = [folder / name for name in FILES if (folder / name).exists()]
     for path in (each for each in taken if identity(each) in given):
         raise UserError(f"the plan would write over its own input, {path}; choose another folder")
+    is_a_fleet = (folder / KEY_FILE).exists() or (
+        (folder / "manifest.csv").exists() and any(folder.glob("*/stake.toml"))
+    )
+    is_a_runs = folder.resolve().name == SCENARIO_FOLDER and folder.resolve().with_name(RUN_FILE).exists()
+    if taken and (is_a_fleet or is_a_runs):
+        raise UserError(f"{taken[0]} belongs to a {'fleet' if is_a_fleet else 'run'}; choose another folder")
     if taken and not overwrite:
         raise UserError(f"{taken[0]} exists; choose another folder, or pass --overwrite")
