@@ -6,7 +6,7 @@ Entry: new
 
 **Cause.** `read_fetched` gave every row, also a submission that its asker held unconfirmed.
 
-**Fix.** Such a row is left out and named, with its key and range. `import` exits 1 unless another source has it, since it may have been confirmed after the copy. A disk that is not whole may have lost the confirmation, so there the row is taken.
+**Fix.** Such a row is left out and named, with its key and range. `import` exits 1 unless another source has it, since it may have been confirmed after the copy. A disk that is not whole may have lost the confirmation, so there the row is taken. So is one of disk format 1, whose mark has no checksum and predates the rule that a confirmation is synced first. The first attempt missed that, and the test of that format failed.
 
 **Cost.** The other end's copy is always taken, since it cannot tell whether the asker has confirmed it.
 

@@ -14,6 +14,7 @@ from icestake.storage.sqlite import COMMITS_SLOT, COUNT_SLOT, OPEN, SUFFIX, SURV
 
 _ADDRESS = re.compile(r".*-([0-9a-f]{12})", re.IGNORECASE)
 _TRIES = 5
+_USER_VERSION = slice(60, 64)  # in SQLite's header
 
 
 class Fetched(NamedTuple):
@@ -45,9 +46,9 @@ def read_fetched(path: Path) -> Fetched:
             readings, problem = each_once(sound_entries(whole, owner), owner), f"{path} is empty"
         readings += (hidden := _hidden_by_the_log(alone, owner, readings) if log else [])
         commits = int.from_bytes(read_slot(copy, COMMITS_SLOT))
-        offers = (
-            set() if hidden else _offers(sound_entries(copy, owner), owner) - _firm(sound_entries(alone, owner), owner)
-        )
+        offers = _offers(sound_entries(copy, owner), owner) - _firm(sound_entries(alone, owner), owner)
+        if hidden or int.from_bytes(image[_USER_VERSION]) == 1:  # in that format a confirmed one may bear the mark
+            offers = set()
         surveys = {read_slot(each, SURVEY_SLOT) for each in (copy, alone, whole)} - {b""}
     if wal.is_behind(log, index) or (is_open and not log):
         problem = f"{log_of(path)} is missing, cut short or damaged"
