@@ -16,4 +16,14 @@ Six pieces of the Aletsch, of 300 stakes and two crevasses that reach 1 m on day
 **Still open.** So over half of such a crack can be clear at 1 m, and a faster one is still barred only at about 0.5 m. One stake's links cannot do much better: after four days, a link's rate is good to 2.5 cm a day.
 The central map pools the links of all stakes along the line.
 
+**Tried since, and not built.** The same trial on eight other pieces, with cracks of 300 m:
+
+| also bar | crevasses' length barred | sound stakes under bars |
+| --- | --- | --- |
+| nothing | 64% | 0 |
+| what the rule for a known crack finds, one hop from a bar | 69% | 0.2% |
+| links that grew by 0.6 m and four times as much as most, one hop from a bar | 71% | 0.7% |
+| such links anywhere, if both ends agree | 68% | 1.0% |
+| such links anywhere | 82% | 11% |
+
 **Test.** `test_a_crack_that_is_too_slow_for_an_alarm_is_barred_once_it_is_wide`.

@@ -79,4 +79,24 @@ One link that is heard and has failed six times warns the neighbours. These are 
 The rows share only some seeds, and show no sure gain. More ranging seems to make it worse: a quarter to nearly half of the exchanges fail in any case.
 With two tries, eight runs had 11 false alarms, where six had had 1. The loss is now learnt from the tries before an answer too, after which three runs had 2.
 
-**Still open:** on batteries, part of such a gap can stay clear past 30 rounds.
+## Verdicts that never came
+
+This is K6. Traces showed four causes.
+
+- **The loss was judged by one answer of each sound link**, and taken two deviations high. Five answers with two losses gave 0.63, which asks for 30 failures, and a stake gave up after 16.
+  Every answer now counts, sound links take turns beside the suspect, and it is tried up to 32 times, twice in a wake.
+- **A link had to be heard after its sixth failure**, which took a heartbeat. Neighbours now answer a request for a check with a pulse, which counts. The request goes up to three times.
+- **All neighbours shared one appointment in three rounds.** A stake that has pulsed keeps two more in each round, for eight rounds. Answering throughout would cost 210 mW, and these cost about 7.
+- **A sound link's appointment could shut out the failing one's**, since wakes must lie an eighth of a round apart. Failing links now choose first.
+
+| rounds until a stake that cannot be ranged is `cut` | before | with the first three | with all |
+| --- | --- | --- | --- |
+| mains, seeds 101 to 112 | 18 to 34 | 9 to 29 | |
+| batteries and collisions, seeds 101 to 112 | 14 to 45 | 12 to 30 | |
+| the same, seeds 113 to 124 | | | 8 to 21 |
+
+**What it broke.** When an outage of all ranging ended, the first answers made the old failures look singled out. Failures from before a late first answer no longer count.
+
+**Still open.** Nothing begins until some link across is ranged, which takes up to 12 rounds or more. Heavy loss slows the verdict, and was not measured.
+
+**Test.** `cannot_be_ranged_is_cut_within_30_rounds`.

@@ -45,3 +45,28 @@ The second build has every change of that day, so this shows no more than that t
 It takes other links that answer, at a low loss. I changed nothing there.
 
 **Tests.** `off_the_map_within_three_rounds`, `test_replanted_unranged.py` and `a_gap_that_opens_while_all_ranging_is_out`.
+
+## On batteries and in crowds
+
+With [spare appointments](../crevasses/frames-beyond-ranging.md#verdicts-that-never-came), every calm stake that can pulse now ranges in each round. A crowd's stake that cannot pulse bars its own ground, since nobody would miss it (K13).
+
+| a stake moved by 12 m; batteries and collisions; seeds 201 to 208 | before | after |
+| --- | --- | --- |
+| unsafe stake-rounds | 10, 7, 4, 15, 9, 4, 9, 9 | 3, 2, 3, 2, 4, 3, 4, 2 |
+| stake-rounds shown, mean | 403 | 317 |
+
+Calm surveys of 48 on batteries showed as much as before (2,003 and 2,022, three seeds). A crowd of 48 whose frames collide showed 738 in place of 1,510.
+
+**What it broke.** A new handheld among sleeping stakes showed nothing, after a false alert. Each trace showed another cause.
+- Stakes that had just woken promised three frames a round, and sent them all in the common window. They now promise one for their first rounds. That alone did not help.
+- An appointment late in a round made a stake skip its next wake, so it was silent for 2.4 rounds. This may be what spoilt the first attempt above.
+- All went back to the window in every third round, for sleepers that were long awake. They stop once all their peers pulse.
+
+After ten rounds, 70 to 82 cells were then clear in three fresh surveys. Five had had 46 to 63 before any of this.
+
+**Links that failed in a storm** were doubted as soon as their far ends were heard again. In two runs of `demo`, spot checks doubted ground 104 and 36 times just after its storm. Such a link must now fail three more times.
+
+**A new stake cannot pass `check` on a small map** (ice-6). In the test it is planted at round 100.00 and first sends at 100.91. The two unsafe rows are the handheld's at 99.94 and 100.94, before that frame has arrived.
+Until then the handheld hears just what it would without the stake. Its next row shows nothing.
+
+**Tests.** `are_off_the_map_as_soon` holds the six, and is expected to fail for three. `within_ten_rounds`, `test_crowds.py` and `while_their_far_ends_were_silent`.

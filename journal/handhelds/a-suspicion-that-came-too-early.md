@@ -2,8 +2,6 @@
 
 Entry: new
 
-**Still open**, as part of K12.
-
 **Found by** `test_a_crack_that_slips_fifteen_times_as_fast_as_it_opens_among_few_stakes_is_barred`, which passed at a9a9c403 and failed at 34a89be9.
 It asks that none of the crack is clear from hour 44. All 161 m of it that the handheld had drawn stayed clear for 29 more rounds of ten minutes, until hour 49.
 By then it had slipped 2.9 m and opened 0.2 m. This is no hole in a bar: no stake had raised any alarm.
@@ -37,8 +35,16 @@ So few runs could not show a small change in so rare a failure.
 
 **Why no chart mends it.** The handheld has no bar to extend. It could bar ground on one end's suspicion, but it hears those only from stakes within range, so that would help only beside the crack. I did not try it.
 
-**The fix to make.** Keep a far end's suspicion for an edition, and count it when the stake's own begins. In one trial on this seed, with the stakes patched so, the alarm came at hour 33.7 and none of the crack was clear after 33.5.
-It was left out because it changes the frames of runs with such a link, and there was no time to check them again. Its false bars on sheared ice were not measured.
-It would not help where the outage begins before either end suspects: a common neighbour would have to join the two words.
+**Fix.** `hazard_map/suspicions.py` keeps each neighbour's word until its edition expires, and a stake counts it when its own suspicion begins. The alarm in this survey then came at hour 33.5.
+An outage may begin before either end suspects, so any stake that hears both words bars the link too. It raises no alarm.
 
-**Test.** It keeps its seed and limits, and its assertion is now expected to fail. Before that it asserts that an alarm stands, that every alarm is about a link across, that under 165 m is ever clear from hour 44 and none from hour 49, and that a hectare is clear at the end.
+**Cost.** Four valleys of 40 stakes that sheared by 1 m a day for three days had no false bar, before or after. A sharper margin was not tried. The test of a link is the same, so only lost words no longer hide a false one.
+
+## The crack beyond its bar
+
+In six of eight fresh surveys (seeds 61010 to 61017, slips of 4 to 15), 3 to 198 m of the crack were clear at the first alarm, and in two for 40 minutes more.
+In both, links at the edge had changed by 1.2 to 1.7 m. Their inner ends suspected them, and their outer ends had only four links.
+
+A stake now bars a link that has slipped by over 1 m if the far end suspects it, and tells of a new alarm in the next round. Where links have changed by less, the crack can still pass its bar.
+
+**Tests.** `slips_fifteen_times`, `tests/stake/hazard_map/test_suspicions.py`, and the last of `test_both_ends.py`.

@@ -69,3 +69,9 @@ def test_an_end_that_has_lost_its_disk_learns_from_the_other_that_their_link_has
 def test_a_crack_that_closes_leaves_no_shrunken_link():
     end = End().follow([50, 50, 50.7, 51.4, 52.1], BESIDE_A_CRACK)
     assert end.is_barred and not end.follow([52.1, 51.4, 50.7, *[50] * 9], BESIDE_A_CRACK).is_barred
+
+
+def test_an_end_with_too_few_links_to_suspect_any_bars_one_that_has_slipped_on_its_far_ends_word(monkeypatch):
+    monkeypatch.setattr(CrackWatch, "_breaking", lambda *_: {})
+    assert not End().follow([50, 50, 50.3, 50.6]).watch.slipped
+    assert End().follow([50, 50, 50.5, 51, 51.5]).watch.slipped == {FAR_END}

@@ -1,6 +1,7 @@
 """Radios on batteries sleep, and their stakes are still found."""
 
 import statistics
+from itertools import pairwise
 
 import pyarrow.parquet as pq
 import pytest
@@ -85,6 +86,10 @@ def test_a_handheld_gets_its_map_from_sleeping_stakes_within_ten_rounds(tmp_path
     clear = shapely.from_wkb(pq.read_table(run.out / "handhelds").sort_by("t_s")["clear"][-1].as_py())
     shown = sum(shapely.contains_xy(clear, z.real, z.imag) for z in PLACES.values())
     assert shown >= 12
+    pulsed = (
+        [each.round for each in wakes if each.round > 201 and each.output.payloads] for wakes in run.wakes.values()
+    )
+    assert sum(later - first > 2 for rounds in pulsed for first, later in pairwise(rounds)) == 0
 
 
 def test_a_neighbour_that_is_busy_for_good_cannot_keep_a_radio_on_for_most_of_a_season():
