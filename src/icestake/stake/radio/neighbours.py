@@ -98,6 +98,11 @@ class Peer:
     def is_severed(self) -> bool:
         return self.severed_s > -math.inf
 
+    @property
+    def is_on_trial(self) -> bool:
+        """Whether its link is severed, but may yet answer. Its range list is then kept, as it would not come again."""
+        return self.is_severed and self.tries < UNLUCKY_TRIES
+
 
 def _precedence(peer: Peer) -> tuple[bool, bool, int]:
     return not peer.has_gps, peer.spacing != CLEAR, peer.address
@@ -424,6 +429,8 @@ class Neighbours:
         """
         if peer.link is None:
             return False
+        if peer.is_on_trial:
+            return True
         if self._model.replayed:
             return self._left_behind_m(peer.link) > self._model.link_sigma_m
         return self._doubt_m(peer.admitted_s - self.table.item(peer.slot, CHECKED)) > self._model.link_sigma_m
@@ -445,7 +452,9 @@ class Neighbours:
     def unranged(self) -> set[int]:
         """The tags of peers whose links have had no range for so long that the old ones would bend a patch."""
         peers = () if self._model.replayed else self.peers.values()
-        return {tag_of(peer.address) for peer in peers if peer.aged_m > self._model.link_sigma_m}
+        return {
+            tag_of(peer.address) for peer in peers if peer.aged_m > self._model.link_sigma_m and not peer.is_on_trial
+        }
 
     def _measure(self, peer: Peer) -> None:
         link = peer.link = link_range(peer.readings, self._model)
