@@ -33,7 +33,9 @@ On thin ground, one survey was rerun: it closes in round 68, after 1,441 mislead
 
 The first form closed the calm `demo` of seed 713, where [one misplaced GPS stake](a-vague-partner.md) hinted and a neighbour seconded it. So no hint is made where whole baselines plainly show one receiver to be off. The figures above are from before that rule.
 
-**Open.** Thin ground misleads until its mesh has settled. If only one of the receivers that reach each other is sound, no split fits better than that one being wrong, so there is no hint.
+[Later changes](regions-hold-what-no-test-has-excluded.md) made thin ground wait for its mesh, and weak hints need a third.
+
+**Open.** If only one of the receivers that reach each other is sound, no split fits better than that one being wrong, so there is no hint.
 Hints begin only within 180 rounds of a new anchor, and are not stored.
 
 **Tests.** `tests/stake/gnss/test_hints.py`, and the expected failures `seen_before_the_first_map_opens` and `mislead_nobody_on_thin_ground`.

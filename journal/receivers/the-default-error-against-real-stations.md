@@ -34,7 +34,10 @@ Steps say nothing before the fourth fix. Until then three receivers of six often
 | A track's noise beyond the data sheet counts as such a doubt | 1 of those 2 |
 
 The second row failed where only the receivers with the sharpest baselines saw the scatter. Their doubts moved all weight to those that saw nothing.
+The last row at first counted the noise of loose ties too, and kept `sliding-halves` from reopening.
 
 **Cost.** Such a survey is now closed nearly all the time. Before, it opened 0 to 0.33.
 
-**Tests.** `tests/stake/gnss/test_poor_receivers.py`.
+**Open.** Of 16 fresh runs, one broke `honest`, for three rounds before the second fixes. Nobody misled.
+
+**Tests.** `tests/stake/gnss/test_poor_receivers.py`, and the expected failure `from_the_first_fixes`.

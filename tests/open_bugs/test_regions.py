@@ -5,6 +5,7 @@ import numpy as np
 from tests.open_bugs.marks import expect_failure
 from tests.stake.bootstrap.test_neck import mirrored, spur_net
 from tests.stake.gnss.test_hints import with_a_small_offset
+from tests.stake.gnss.test_poor_receivers import POOR, TOLD
 from tests.stake.gnss.test_speedometer import stormy_beyond_the_bound
 from tests.stake.gnss.test_unexcluded import thin, with_four_wrong
 from tests.stake.net import Net, grid
@@ -35,6 +36,45 @@ def test_an_offset_that_all_receivers_but_one_have_from_the_start_misleads_nobod
     assert not scores.misleading.any()
 
 
+def test_regions_hold_from_the_first_fixes_of_receivers_that_all_scatter(tmp_path, request):
+    plot = Plot(5, 4, lambda z: 0.5 + 0 * z, receivers=6, seed=108)
+    scores = judged(plot.scenario(tmp_path, 20, gps=POOR, datasheet=TOLD), tmp_path / "run").scores
+    assert not scores.misleading.any()
+    expect_failure(request, "first fixes can agree by chance, and a second has yet to show their scatter")
+    assert scores.covered.mean(axis=1).min() >= 0.9
+
+
+def bent_traverse(gps, bend_m):
+    """Its links err as if its middle stood so far aside. None of those errors is as large as the data sheet's."""
+    places = {name: place for name, place in grid(16).items() if int(name.split(",")[1]) < 3}
+    net, middle = Net(places, gps), np.mean(list(places.values()))
+    radius_m, straight = middle.real**2 / (2 * bend_m), net._range_m
+    arms = {name: place - middle for name, place in places.items()}
+    bent = {name: (radius_m + z.imag) * np.exp(-1j * z.real / radius_m) for name, z in arms.items()}
+    errors_m = {
+        (a, b): abs(bent[a] - bent[b]) - abs(arms[a] - arms[b]) for a in places for b in places if net.linked(a, b)
+    }
+    assert max(map(abs, errors_m.values())) < net.sheet.ranging.link_bias_sigma_m
+    net._range_m = lambda a, b: (m := straight(a, b)) and m + errors_m[a, b]
+    return net
+
+
+def test_regions_hold_on_a_traverse_whose_links_all_happen_to_bend_it_one_way(request):
+    net = bent_traverse(("0,0", "0,2", "1,1", "14,1", "15,0", "15,2"), 4.5).run(40)
+    expect_failure(request, "regions hold about three deviations of a bend, which all its stakes share")
+    assert np.mean([net.covered(name) for name in net.places]) >= 0.9
+
+
+def test_regions_hold_the_error_of_one_receiver_of_four_that_a_bend_of_the_links_hides(request):
+    net = bent_traverse(("0,0", "0,2", "7,0", "15,1"), 4.5)
+    stake = net.stakes["15,1"]
+    listen = stake.listen
+    stake.listen = lambda t_s, frames, fixes: listen(t_s, frames, [f._replace(y=f.y - 8) for f in fixes])
+    net.run(60)
+    expect_failure(request, "the error fits the links, so no test shows it")
+    assert np.mean([net.covered(name) for name in net.places]) >= 0.9
+
+
 def test_a_moved_group_on_few_links_is_named_within_30_rounds(tmp_path, request):
     """The survey's last column stands apart, and is moved 12 m further out."""
     plot = Plot(5, 4, lambda z: 0 * z, among=lambda z: z.real < 60)
@@ -49,7 +89,7 @@ def test_a_moved_group_on_few_links_is_named_within_30_rounds(tmp_path, request)
 
 
 def test_four_of_six_receivers_that_share_an_offset_mislead_nobody_on_thin_ground(tmp_path, request):
-    scores = with_four_wrong(tmp_path, thin(12), 30)
+    scores = with_four_wrong(tmp_path, thin(22), 30)
     expect_failure(
         request, "some stakes' baselines are too sharp to wait for the mesh, and too vague to show the offset"
     )
