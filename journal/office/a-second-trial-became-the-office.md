@@ -16,3 +16,11 @@ Only an option could tell a trial that runs that loop from an office. But withou
 **Cost.** Without `--take-over`, a new or upgraded office gives its first receipts about an hour later. The folder of a scenario without a key must be writable once.
 
 **Tests.** `test_authority.py`.
+
+## A trial that ran the manual's loop
+
+Such a trial still became the office. Now only a folder that 0.9.0 began can do so unnamed, since only its loop can be older than the option.
+
+**Cost.** A new folder gives no receipts until it gets `--take-over`, and says so in every import.
+
+**Test.** `keeps_up_with_the_gateways_for_hours`.

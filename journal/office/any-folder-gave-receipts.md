@@ -12,7 +12,7 @@ Entry: known-133
 | only by an option | every office that runs the manual's loop would stop giving receipts |
 | **by its second import, if there is none yet; or by `--take-over`** | a trial that is run twice before any office exists becomes it. The real one then says so in each run |
 
-**Not done.** A signature on air is 64 bytes for a receipt of 8, so beyond the gateway only the fleet's secret protects them.
+**Not done.** A signature on air is 64 bytes for a receipt of 8, so beyond the gateway they have [seals](receipts-could-be-forged-on-air.md).
 
 **Cost.** A new office's first receipts come one import later. A folder that moves needs `--take-over` once.
 

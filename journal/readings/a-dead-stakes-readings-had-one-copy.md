@@ -26,6 +26,15 @@ After 22 hours the collected readings follow, at leisure. `check` excuses no los
 So with collisions a keeper can be much fuller while an outage lasts, and may then refuse submissions. Older logs cost more bytes, which was not measured.
 The scoreboard's `demo`, `storm-and-surge`, `heavy-loss` and `restart-empty` keep their open shares within 0.001 on seed 1. The handheld's share in `heavy-loss` fell from 0.330 to 0.296, on that one draw.
 
-**Still open.** In the first 22 hours, a wipe of the survivor together with its keeper takes the readings. Scarce radios, and crowds whose frames collide, wait 22 hours as before.
+**Still open,** unless the stake is reported `lost`. In the first 22 hours, a wipe of the survivor together with its keeper takes the readings. Scarce radios, and crowds whose frames collide, wait 22 hours as before.
 
 **Tests.** The last four of `tests/stake/ledger/test_replicas.py`, `a_wipe_of_its_neighbour_three_hours_later` and `170_rounds_after_one_end_has_died`.
+
+## A stake that is reported `lost`
+
+That alarm tells a death from a link's outage, which the ledger cannot. With it, a peer is out of reach after 120 rounds, so its readings are spread as spares then. Scarce and jammed radios also give its log to a keeper.
+Where there is a gateway, the survivor sends a missing peer's readings with its next shipment, not after three days. A stake that has no room for spares from within 25 hops says so in its log (K105).
+
+**Cost.** A stake that is off for over two hours now costs the flood of spares that only a day's absence did. Its bytes were not measured.
+
+**Tests.** `all_within_two_hops`, `a_scarce_radio_copies` and `says_so_once`.

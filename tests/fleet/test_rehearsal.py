@@ -35,8 +35,8 @@ def survey(folder, **keys):
 
 @pytest.fixture
 def launch(tmp_path):
-    def start(log, *arguments):
-        command, file = [sys.executable, "-m", "icestake", *map(str, arguments)], (tmp_path / log).open("ab")
+    def start(log, *arguments, program=("-m", "icestake")):
+        command, file = [sys.executable, *program, *map(str, arguments)], (tmp_path / log).open("ab")
         with file:
             process = subprocess.Popen(
                 command, stdout=file, stderr=file, env=os.environ | {"OPENBLAS_NUM_THREADS": "1"}
