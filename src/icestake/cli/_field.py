@@ -91,9 +91,10 @@ def describe(moment: "Moment", ground: "Ground | None" = None) -> None:
     if ground and ground.inspected:
         click.echo(f"Inspections in force, which lift older bars: {len(ground.inspected):,}.")
     if ground and moment.anywhere:
+        where = "the fleet's folder, and import again" if moment.survey.news else "the run's scenario folder"
         click.echo(
             f"Never heard, and without x and y: {_some(moment.anywhere)}. They may stand anywhere, so only inspected "
-            "ground is clear. Add their x and y to the table of stakes in the run's scenario folder."
+            f"ground is clear. Add their x and y to the table of stakes in {where}."
         )
     if ground and ground.unplaced:
         click.echo(

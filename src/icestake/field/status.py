@@ -46,7 +46,7 @@ def read_status(runs: Sequence[Path]) -> Data:
         raise UserError(f"{runs[0]} holds no whole round yet; try again after its first")
     t_s, lag_s = run.rounds * run.round_s, behind_s(run, runs[0], now_s)
     rows = np.flatnonzero(_counted(run, t_s))
-    news = News(runs, run) if is_office(runs[0]) else None
+    news = News(run) if is_office(runs[0]) else None
     (first_round, mean_usable, newest), sent_bytes, fill, alarms = _read_tables(run, is_from_office=bool(news))
     usable, silent = np.zeros(len(run.ids), bool), np.ones(len(run.ids), bool)
     silent[run.scenario.stakes.planted_s > t_s - SILENT_ROUNDS * run.round_s] = False

@@ -118,7 +118,7 @@ class Survey:
         written_s = math.inf if is_idle and not run.written_s else run.written_s
         self.has_stopped = is_idle and not run.complete
         self.latest_s = max(math.ceil(min(self.record.last_t_s, written_s) / self.round_s), 1) * self.round_s
-        self.news = News(runs, run) if is_office(runs[0]) else None
+        self.news = News(run) if is_office(runs[0]) else None
         self.beat_s = lease_s(self.round_s) / SILENT_ROUNDS if self.news else self.round_s  # silence counts in these
         self.behind_s = behind_s(run, runs[0], now_s)
         self.present_s = present_s(run, runs[0], now_s, self.latest_s)

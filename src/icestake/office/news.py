@@ -25,7 +25,7 @@ def _unread_s(round_s: float) -> float:
 
 
 class News:
-    def __init__(self, _: object, run: Run) -> None:
+    def __init__(self, run: Run) -> None:
         record, self._run = run.record, run
         reports, renewed = (_rows(record, "estimates", _COLUMNS, stem) for stem in ("day", "renewed"))
         rows = pa.concat_tables([reports, renewed])
