@@ -9,15 +9,16 @@ from icestake import open_run
 from icestake.office.folder import adding, locked
 from icestake.office.tables import read_parts
 from icestake.record import office_moment, whole
-from tests.office.desk import parcel, some
+from icestake.stake.ports import Alarm
+from tests.office.desk import B, parcel, some
 
-LATER_S = 9000.0
+LATER_S, OPENING = 9000.0, Alarm(B, "opening", True)
 
 
 @pytest.fixture(autouse=True)
 def sources(desk):
     desk.gateway("first", 0, 3000.0, desk.report(3000.0), parcel(some(0, 3)))
-    desk.gateway("second", 0, LATER_S, desk.report(1200.0), desk.report(LATER_S), parcel(some(3, 5)))
+    desk.gateway("second", 0, LATER_S, desk.report(1200.0, OPENING), desk.report(LATER_S), parcel(some(3, 5)))
     desk.take("first")
 
 
@@ -40,7 +41,8 @@ def test_an_import_that_overtakes_a_reader_is_seen_whole(desk, monkeypatch):
         return opened
 
     monkeypatch.setattr(whole, "Record", overtaken)
-    assert seen(open_run(desk.root / "office"))[:2] == (LATER_S, 5)
+    run = open_run(desk.root / "office")
+    assert seen(run)[:2] == (LATER_S, 5) and len(run.at().alarms) == 1
 
 
 def test_a_reader_waits_for_the_rest_of_an_import(desk):
