@@ -8,6 +8,8 @@ Entry: new
 
 **Fix.** It sends `ALLOW,65535` at each wake.
 
+That showed a fault of `icestake air`, in two tests of `tests/engines/device/test_sleep.py`. Its radio answered `ALLOW` after the `ASLEEP` of a later line, which woke the computer: 988 s suspended, against over 1,130. It now answers in order.
+
 **Cost.** One more line a wake on such a stake's serial port.
 
 **Test:** `test_a_stake_whose_answers_are_free_lifts_the_limit_that_its_radio_was_left_with` in `tests/engines/device/test_devices.py`.

@@ -103,6 +103,7 @@ class AirServer:
         """The frames to send, the exchanges to make, and how many to answer. As on a radio, bad lines are dropped."""
         radio, kit.used_s = self._scenario.hardware.radio, self.clock.now_s()
         payloads, exchanges, allowed = [], [], None
+        is_on_air = kit.used_s >= 0 and not kit.is_flat
         for fields in kit.radio.read():
             with suppress(ValueError):
                 match fields:
@@ -110,8 +111,9 @@ class AirServer:
                         payloads.append(bytes.fromhex(digits))
                     case ["RANGE", number, peer]:
                         exchanges.append((number, int(peer, 16)))
-                    case ["ALLOW", count]:
+                    case ["ALLOW", count] if row is not None and is_on_air:
                         allowed = min(max(int(count), 0), radio.budget_bytes_per_hour)
+                        kit.radio.write("ANSWERED", self._answers[row])  # after `ASLEEP`, it would wake the computer
                     case ["ADDR", own] if not kit.is_flat:
                         self._greet(kit, row, own)
                     case ["WINDOWS", "listen" | "answer" as part, after_ms, *windows] if row is not None:
@@ -119,7 +121,7 @@ class AirServer:
                     case ["SLEEP", *rest]:
                         kit.hold, kit.call_s = unpack_sleep(rest, kit.used_s), np.inf
                         kit.radio.write("ASLEEP")
-        return (payloads, exchanges, allowed) if kit.used_s >= 0 and not kit.is_flat else ([], [], None)
+        return (payloads, exchanges, allowed) if is_on_air else ([], [], None)
 
     def _greet(self, kit: Kit, row: int | None, own: str) -> None:
         held, kit.held, kit.hold, kit.call_s = kit.held, [], None, np.inf
@@ -155,7 +157,6 @@ class AirServer:
             kit.radio.write("RANGED", number, f"{peer:012x}", "" if range_m is None else f"{range_m:.3f}")
         if allowed is not None:
             self._world.allow(rows, [allowed])
-            kit.radio.write("ANSWERED", self._answers[row])
         self._broadcast(self._world.send(rows, t_s, [payloads])[1])
 
     def _obey_team(self, team: Team) -> None:
