@@ -476,3 +476,19 @@ def test_the_loss_of_both_disk_and_clock_leaves_regions_honest_and_only_the_epoc
 @pytest.mark.parametrize("first_round", [8, 16, 30])
 def test_the_budget_outlasts_the_loss_of_both_disk_and_clock(tmp_path, first_round):
     assert lose_disk_and_clock(tmp_path, first_round)["budget"].holds
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it spends before any receiver has shown the hour")
+def test_it_does_so_very_early_and_late_in_the_first_hour(tmp_path):
+    for first_round in 3, 56:
+        (folder := tmp_path / str(first_round)).mkdir()
+        assert lose_disk_and_clock(folder, first_round)["budget"].holds
+
+
+def test_the_debt_of_a_false_start_outlasts_another_change_of_time():
+    budget = Budget(RadioSheet(), ROUND_S, 0.0)
+    budget.spend(budget.refill(120.0))
+    budget.skip_to(960.0, was_false_start=True)
+    assert not budget.refill(1020.0)
+    budget.skip_to(9000.0)
+    assert not budget.refill(9120.0) and budget.refill(9600.0)

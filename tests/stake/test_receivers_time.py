@@ -91,3 +91,9 @@ def test_no_reading_is_dated_by_a_time_that_only_won_among_wrong_clocks(tmp_path
     plot = Plot(16, 2, lambda z: 0.5 + 0 * z, among=lambda z: z.real < -200, seed=seed)
     record = judged(plot.scenario(tmp_path, 35, radio={"clock_error_s": DAY_S}), tmp_path / "run").run.record
     assert 0 < max(record.table("acks")["last_s"].to_pylist()) < 36 * ROUND_S
+
+
+def test_a_second_restart_does_not_end_the_wait():
+    model, disk = model_of(DataSheet(), BOX, ROUND_S), MemoryDisk("a")
+    Timekeeper(model, disk, 0, BOOT_S)
+    assert not Timekeeper(model, disk, 0, BOOT_S + 30).may_date

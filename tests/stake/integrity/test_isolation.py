@@ -4,6 +4,7 @@ import pytest
 
 from icestake.stake.ports import address
 from icestake.stake.radio.neighbours import CHECKED
+from tests.open_bugs.marks import expect_failure
 from tests.stake.integrity.test_displacement import GPS, settled
 from tests.stake.net import ROUND_S, Net, grid, opened, reach_m
 
@@ -120,3 +121,13 @@ def test_a_link_that_failed_just_before_a_storm_does_not_pass_for_a_cut():
     neighbours.table[others, CHECKED] = net.rounds * ROUND_S  # as is usual on fast ice
     net.silenced = set(net.places)
     assert all(map(net.run(40).is_open, net.places))
+
+
+def test_ground_reopens_after_a_storm_though_an_outage_of_gps_goes_on(request):
+    net = Net(grid(7), gps=(*RECEIVERS, "0,2", "0,4")).run(45)
+    net.gps = set()
+    net.run(40).silenced = GROUP
+    net.run(30).silenced = set()
+    assert all(map(net.run(30).covered, net.places))
+    expect_failure(request, "the storm's rim looks like a carried group's, and no region tightens without a fix")
+    assert all(reach_m(net.estimate(name)) < 10 for name in net.places)

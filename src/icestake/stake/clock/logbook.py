@@ -15,7 +15,7 @@ LEASE_ROUNDS = 20  # an entry is written at least this often
 UNKNOWN_DOWNTIME_S = 365 * DAY_S  # the longest that is allowed for
 UNSEEN_SHARE = 2 / 3  # of the time for which a disk has had evidence
 MOST_CLOCK_ERROR_S = 150.0  # clocks that are worse than this are not trusted to agree, or to know the first hour
-_SLOT = "clock"
+_SLOT, _WAIT_SLOT = "clock", "clock wait"
 _ENTRY = struct.Struct("<7d")
 _WAKE = struct.Struct("<2d")
 _LEAD_SLOT, _LEAD = "clock lead", struct.Struct("<d")
@@ -31,10 +31,20 @@ class Entry(NamedTuple):
     first_s: float  # survey time of this disk's first entry
 
 
-def save(disk: Disk, entry: Entry, evidence_s: float | None = None) -> None:
+def save(disk: Disk, entry: Entry, evidence_s: float | None = None, awaits_word: bool = False) -> None:
     data = _ENTRY.pack(*entry)
+    slots = [(_SLOT, data + zlib.crc32(data).to_bytes(4, "little"))]
+    if awaits_word != awaited_word(disk):
+        slots.append((_WAIT_SLOT, b"\x01" * awaits_word))
     with contextlib.suppress(DiskError):  # the ledger reports a failing disk
-        disk.commit(Changes(evidence_s=evidence_s, slots=[(_SLOT, data + zlib.crc32(data).to_bytes(4, "little"))]))
+        disk.commit(Changes(evidence_s=evidence_s, slots=slots))
+
+
+def awaited_word(disk: Disk) -> bool:
+    """Whether readings were waiting for word of a receiver at the last entry."""
+    with contextlib.suppress(DiskError):
+        return bool(disk.slot(_WAIT_SLOT))
+    return False
 
 
 def save_lead(disk: Disk, lead_s: float) -> None:

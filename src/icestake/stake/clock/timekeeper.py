@@ -89,6 +89,7 @@ class Timekeeper:
         self._began_s = 0.0  # by the timer: when the stake's round did
         self.is_steady = True  # since the last wake, the clock has not stepped and the time has not slewed
         self._awaits_word = self.now_s - last_s > self._far_s(0.0)  # the downtime may be a clock that has jumped ahead
+        self._awaits_word |= logbook.awaited_word(disk)
         self._objections = objections.Objections(own_address, self.tolerance_s)
         self._is_fixed = self._is_denied = False  # receivers have shown this time; its own shows another
         lead_s = math.nan if self._is_guess else logbook.stored_lead_s(disk)  # a guess is no witness
@@ -406,7 +407,8 @@ class Timekeeper:
         entry = logbook.Entry(self.now_s, self._offset_s, epoch, self._doubt_s, blind_s, self.budget_s, first_s)
         logbook.save_lead(self._disk, self._own_lead_s)
         stored_s = logbook.stored_evidence_s(self._disk)
-        logbook.save(self._disk, entry, self.now_s if stored_s is not None and stored_s > self.now_s else None)
+        evidence_s = self.now_s if stored_s is not None and stored_s > self.now_s else None
+        logbook.save(self._disk, entry, evidence_s, self._awaits_word and not self._is_proven)
         # A power cut can take the notes of later wakes, so it must not get staler than a restart allows for.
         wait_s = min(self._lease_s, logbook.unseen_s(entry, stored_s, self._lease_s))
         self._entry_s = self.now_s

@@ -47,6 +47,7 @@ class Budget:
         self._peak = (self._rush_bytes_per_s - self.bytes_per_s) * RUSH_S * head_start
         self._flat_from_s = WINDOW_S if head_start else -math.inf
         self._level, self._most = 0.0, math.inf
+        self._debt = 0.0  # what is left to repay of a false start
         self.is_needed = False  # for readings that are at risk, so nothing is set aside or left over
         self.is_saving = False  # for a frame of the survey's, so nothing is left over for the uplink
         self.is_overdue = False  # the stake has also been silent for long, so tiles get only what is set aside
@@ -75,6 +76,8 @@ class Budget:
     def refill(self, now_s: float) -> int:
         """Returns what is then available."""
         refilled = self._refill_by(now_s)
+        if self._debt:
+            self._debt = max(self._refilled - refilled, 0.0)
         if refilled > self._refilled:
             level, passed_s = self._level + refilled - self._refilled, now_s - self._refilled_s
             if self._air:
@@ -107,6 +110,9 @@ class Budget:
         if was_false_start:
             owed += self._lead(self._refilled_s) - self._lead(self._since_s)
             self._level, owed, self.aside = max(self._level - owed, 0.0), max(owed - self._level, 0.0), 0
+        owed += self._debt
+        if was_false_start:
+            self._debt = owed
         self._level, self._most = min(self._level, self.depth), self.depth
         self._refilled, self._refilled_s = self._refill_by(now_s) + owed, max(now_s, 0.0)
         self._since_s = self._refilled_s

@@ -333,7 +333,7 @@ class Neighbours:
         unranged = sum(peer.link is None and self._is_unlucky(peer) for peer in self.peers.values())
         unranged += sum(map(self.is_stale, self.peers.values()))
         unmet = 0 if self.crowded else len(self._strays) + unranged
-        absent = [tag_of(peer.address) for peer in self.peers.values() if self.absent(peer, now_s)]
+        absent = [tag_of(each) for each, peer in self.peers.items() if self.absent(peer, now_s) and not peer.is_beyond]
         return unmet + (len(absent - self.range_list(now_s).keys()) if absent else 0) >= 2
 
     @property
