@@ -24,3 +24,19 @@ with a flag that beats any count of clocks. A stake that seems to have been off 
 
 **On real stakes** the date comes from `RMC`. Six processes whose clocks were an hour ahead took the right time from four such receivers, and the one whose readings were listed had misdated none. Their status gave the
 computer's clock as `t_s`, and now gives the survey's time. `GGA` alone corrects nothing, as an independent tester (a model) showed under `air`: its time of day cannot tell an hour's error from a year and an hour's.
+
+## Readings wait for the word
+
+Five rounds were too few: the word took 22 to cross 16 columns of restarted stakes. A new disk, and a downtime under an hour, did not wait at all.
+A receiver that agrees now makes its stake's time proven, which every frame shows already. So a sound time is confirmed at a hop a round for no bytes, and the wait can be 40 rounds.
+
+| tried | result |
+| --- | --- |
+| a wait of 20 rounds | The far end misdated readings. |
+| stating the receivers' time unasked, four times | The word came no sooner. Not kept. |
+| ending the wait with any change of time | With all clocks wrong, a reading was dated by a time that had only won an election. Three hours later another got its id, which broke `durable`. |
+| keeping the wait in memory | An independent tester (a model) ended a district's wait by restarting one stake again. |
+
+**Cost.** Where no receiver is heard after a restart of all, there are no readings or submissions for 40 rounds.
+
+**Left.** Word that takes longer, receivers that give no date, errors under five minutes, and a clock that is set back by about its downtime.

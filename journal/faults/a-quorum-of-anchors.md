@@ -48,3 +48,12 @@ The cost: if a GPS stake dies with several neighbours just as all fixes stop, it
 
 I also tried it for links that are lost in the middle of an outage, as one anchor's calls end. That closes the carried group, but also the majority that stays when a few are carried off, which `test_receivers_that_are_carried_off_during_an_outage...` wants open.
 The two have the same inputs, so that case stays an expected failure.
+
+## Both sides close
+
+A wrong region is worse than closed ground, so that choice is now reversed. A rim also counts if it formed as one anchor's calls ended. The test of the side that stays now wants it covered, and open once fixes return.
+
+**Cost,** found by an independent tester (a model). A storm over some anchors in the middle of an outage makes the same rim, so the ground beside it is closed until fixes return: 15 of 32 stakes, against 1.
+I tried giving stakes their carried regions back after a full roll call. Only eight reopened, and each broke `widening`, since it tightened without evidence. It is the expected failure `though_an_outage_of_gps_goes_on`.
+
+**Left.** A group still keeps its old place where too few stakes of its rim had an anchor outside it: `takes_all_its_anchors_along`. Heeding any rim would close a whole survey for one storm.

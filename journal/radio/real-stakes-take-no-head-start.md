@@ -10,3 +10,11 @@ Entry: new
 They were not traced one by one, and their limits were not loosened. At that rate dozens more would fail, so the change was undone there.
 
 **Test:** `test_a_real_stakes_budget_outlasts_the_loss_of_both_disk_and_clock`.
+
+## A run's stakes repay it
+
+A stake that learns that it booted long after the start gives back the lead that it took, before it sends any more. Calm runs are unchanged.
+Of 20 runs with a wipe and a reset in rounds 4 to 90, all ten that hit a quarter of the stakes keep the budget. Five of the ten that hit all still pass it, by 2% at most, and an independent tester (a model) found 3%.
+Those stakes spend before any receiver's word arrives, or are off by too little to be corrected. Earning the head start from that word would be exact, but would delay every first map. It was not built.
+
+**Tests:** `test_the_budget_outlasts_the_loss_of_both_disk_and_clock`, and the expected failure `very_early_and_late_in_the_first_hour`.
