@@ -3,6 +3,8 @@
 from collections.abc import Iterator, Sequence
 
 from benchmarks.cluster.machine import Machine
+from icestake.engines.host.addresses import group
+from icestake.engines.host.idempotency.homes import copysets_of
 from icestake.stake.ports import Reading
 from icestake.storage.ack_log import Ack
 
@@ -29,6 +31,14 @@ class Checker:
     def grant(self, machine: Machine, key: str, range_m: float) -> None:
         if self.granted.setdefault(key, range_m) != range_m:
             raise BrokenPromiseError(f"{machine} granted the key {key!r} to a second reading")
+
+    def allow_unblocking(self, blocked: Machine, members: Sequence[Machine]) -> None:
+        """A host may need the operator only if it and most other homes of some key have really lost votes."""
+        lost = {each.index for each in members if each.disk.may_lack_votes}
+        copysets = copysets_of(group(blocked.network.hosts, blocked.network.retired), blocked.index)
+        shares = (sum(not lost.isdisjoint(hosts) for hosts in each) / len(each) for each in copysets)
+        if blocked.index not in lost or max(shares) <= 0.5:
+            raise BrokenPromiseError(f"{blocked} waits for `unblock`, though only hosts {lost} have lost votes")
 
     def unmet(self, members: Sequence[Machine]) -> Iterator[str]:
         """What has yet to be made up. Every member must be running."""

@@ -18,6 +18,7 @@ class Disk:
         self.held: set[object] = set()  # the readings that are synced in its logs, and the winners in its votes
         self.ever_held: set[object] = set()
         self.backed_up: set[object] | None = None
+        self.may_lack_votes = False  # since a fault, until its host has caught up
         self._backup = folder / "backup"
         self._unsynced: dict[int, list[tuple[int, bytes, bytes]]] = {}  # by file: offset, old bytes, new bytes
         self.folder.mkdir(parents=True)
@@ -47,7 +48,7 @@ class Disk:
     def wipe(self) -> None:
         shutil.rmtree(self.folder)
         self.folder.mkdir()
-        self.held = set()
+        self.held, self.may_lack_votes = set(), True
 
     def back_up(self) -> None:
         shutil.rmtree(self._backup, ignore_errors=True)
@@ -57,7 +58,7 @@ class Disk:
     def restore(self) -> None:
         shutil.rmtree(self.folder)
         shutil.copytree(self._backup, self.folder)
-        self.held = set(self.backed_up)
+        self.held, self.may_lack_votes = set(self.backed_up), True
 
     def damage(self, draw: random.Random) -> None:
         """Turns a bit, or spoils a run of bytes, in one file."""
@@ -69,6 +70,7 @@ class Disk:
         bits, count = draw.choice(((4, 1), (255, 1), (255, 200)))
         data[at : at + count] = bytes(byte ^ bits for byte in data[at : at + count])
         path.write_bytes(data)
+        self.may_lack_votes |= path.parent.name != LOGS
         self.held = self.logged() | {each for each in self.held if type(each) is bytes and path.parent.name == LOGS}
 
     def logged(self) -> set[object]:

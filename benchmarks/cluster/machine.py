@@ -54,6 +54,8 @@ class Machine:
             if self.host or not self.network.is_fenced:
                 self.host, self.has_run = self.host or Host(self), True
                 self.host.work()
+                if self.disk.may_lack_votes and self.host.keys.is_caught_up:
+                    self.disk.may_lack_votes = False
             self.network.beat()
         except UserError:
             self.is_fenced = True
@@ -92,9 +94,7 @@ class Host:
         self._note_winners(disk)
         self._remember(self.mirror.logged())
         self.mirror.on_copy = self._remember
-        self.membership = Membership(
-            network, self.majority, lambda: self.keys.is_caught_up and self.mirror.has_spread()
-        )
+        self.membership = Membership(network, self.majority, self.keys, self.mirror.has_spread)
 
     def acknowledge(self, reading: Reading) -> None:
         self.on_stakes.add(reading)

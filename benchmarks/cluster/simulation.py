@@ -16,6 +16,7 @@ from icestake.storage.ack_log import Ack
 
 PATIENCE_S = 120.0  # for what must happen once the faults have ended
 _CLIENT_S = 6.0  # how long a client keeps trying
+_OPERATOR_S = 20.0  # how long a host is left blocked before the operator runs `unblock`
 _OLD_KEYS_TRIED = 30
 
 
@@ -36,6 +37,7 @@ class Simulation:
         self.claims: list[Claim] = []
         self.ousted: list[Machine] = []  # the operator has been told that they are out
         self.has_clients = True
+        self._blocked_s: dict[Machine, float] = {}  # since when
         self._folder, self._disks, self._keys = folder, disks, 0
         each, racks = draw.choice((1, 1, 2)) if count >= 12 else 1, draw.choice((3, 5))
         self.listed = [
@@ -48,6 +50,7 @@ class Simulation:
         """A new machine that waits to be given this host's place."""
         spare = self._add_machine(index)
         spare.address, spare.has_run = spare.address._replace(name=f"10.1.0.{len(self.machines)}"), True
+        spare.disk.may_lack_votes = True
         return spare
 
     def _add_machine(self, index: int) -> Machine:
@@ -64,6 +67,7 @@ class Simulation:
             machine.work()
             if machine.is_fenced and machine in self.members:
                 raise BrokenPromiseError(f"{machine} is a member, and was fenced")
+        self._unblock()
         if self.has_clients:
             self._call()
         self.claims = [
@@ -102,6 +106,17 @@ class Simulation:
 
     def claim(self, machine: Machine, key: str, patience_s: float = _CLIENT_S) -> None:
         self.claims.append(Claim(machine, key, self.draw.random(), self.wire.now_s + patience_s))
+
+    def _unblock(self) -> None:
+        now_s, blocked = self.wire.now_s, (each for each in self.members if each.host and each.host.keys.is_blocked)
+        self._blocked_s = {each: self._blocked_s.get(each, now_s) for each in blocked}
+        for machine, since_s in self._blocked_s.items():
+            if now_s - since_s > _OPERATOR_S and (host := machine.running()):
+                self.checker.allow_unblocking(machine, self.members)
+                self.note(f"unblock through {machine}")
+                host.membership.unblock(0)
+                self._blocked_s = {}
+                break
 
     def _call(self) -> None:
         """A stake acknowledges a reading, and clients race for a new key, or try a recent one for another reading."""

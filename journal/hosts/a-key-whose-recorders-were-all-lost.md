@@ -1,13 +1,27 @@
-# A key whose recorders were all lost is granted again
+# A key whose recorders were all lost was granted again
 
-This is still open. It takes the loss of all of a key's homes that recorded it, three at the least, and of every machine that holds its reading. None of these was built:
+Entry: K113
 
-| option | why not |
+**Found by** an independent tester (a model). Three of a key's five homes granted it while two were away, and then lost their disks. The key was granted to a second reading.
+
+**Cause.** A home voted again once it had every host's keys, however many disks had gone.
+
+**Fix.** A home that has lost its votes abstains on unknown keys while most homes of the key have lost theirs too. `icestake unblock` is the operator's word that ends this.
+An empty disk is also what a late first launch has. So each host keeps a list of the partners that it has ever seen fit to vote, and a disk counts as lost only if some list has its host.
+
+| option | outcome |
 |---|---|
-| refuse the keys of which three homes were lost | the living cannot tell an old key from a new one, so 21% of new keys would be refused for good after a third of the hosts is retired, and all of them among five hosts |
+| count every empty disk as lost | hosts that are launched late would need an operator |
 | refuse only if all five were lost | three suffice if two were down at the grant |
 | grant only on all five homes | one dead machine would stop a share of all keys |
+| refuse after the loss of one rack too | with two racks, every replaced rack would stop keys, though the other has each confirmed reading and its key |
+| refuse after `retire` too | 21% of new keys would wait after a third of the hosts is retired, and `retire` is already the operator's word |
 
-The first needs a command by which an operator accepts the loss. For now `readings` lists both readings if the first one's folder turns up, and names the key. If it does not, the machines were [lost together](machines-lost-together.md), and `readings` exits with 1.
+**Cost.** After two of three homes, or three of five, lose their disks together, new keys wait for the operator even if none was lost. Six of the simulation's ten small histories stopped there, before the rule for racks.
+Its operator now runs `unblock`, and its checker fails if a host needs that without such a loss.
 
-**Tests.** `test_a_key_is_not_granted_again_after_all_who_recorded_it_lost_their_disks` is expected to fail. `test_a_key_that_names_two_readings_is_named_and_both_are_listed`.
+**Left.** A key is still free again if all who knew it are retired; if it was never confirmed, and all who knew it were in one lost rack; or if no surviving disk ever met the lost hosts.
+In the last case the survivors hear just what they would from a late launch. `readings` lists both readings if the first one's folder turns up, and names the key. If it does not, the machines were [lost together](machines-lost-together.md), and `readings` exits with 1.
+
+**Tests.** `most_homes_that_lose_their_disks_together`, `first_launched_late_need_no_operator`, `the_loss_of_one_rack_needs_no_operator`, and on real hosts `new_keys_wait_for_unblock`.
+`all_who_recorded_it_lost_their_disks`, whose survivors never met the others, is still expected to fail.

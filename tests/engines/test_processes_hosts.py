@@ -38,6 +38,7 @@ from tests.engines.host.support import (
     estimates,
     eventually,
     fleet,
+    frozen,
     held,
     line,
     total,
@@ -559,6 +560,26 @@ def test_a_collection_from_a_replaced_host_waits_for_mirrors_that_answer_late(th
     assert done["failed"] or done["unreached"] or is_collected()
     eventually(lambda: not any(map(client.collect(three.runs[0]).get, ("failed", "unreached"))))
     assert is_collected()
+
+
+def test_new_keys_wait_for_unblock_after_two_of_three_hosts_lose_their_disks_together(three):
+    for index in range(3):
+        client.submit(three.runs[index], *IDS[4 * index : 4 * index + 2], 40.0, f"tape {index}", 120)
+    answer(three.runs[0], "s0", after_s=three.now_s() + 2 * SPEEDUP)
+    for index in (1, 2):
+        three.hosts[index].kill()
+        shutil.rmtree(three.runs[index])
+        shutil.rmtree(three.data[index])
+    with frozen(three.hosts[0]):
+        for index in (1, 2):
+            three.start(index)
+        for index in (1, 2):
+            answer(three.runs[index], IDS[4 * index])
+    eventually(lambda: "icestake unblock" in three.hosts[1].output)
+    with pytest.raises(UserError, match=r"try again later.*icestake unblock"):
+        client.submit(three.runs[0], "s0", "s1", 41.0, "laser", 3)
+    assert CliRunner().invoke(main, ["unblock", str(three.runs[0])]).exit_code == 0
+    client.submit(three.runs[0], "s0", "s1", 41.0, "laser", 120)
 
 
 def test_a_key_outlives_every_machine_but_one_that_keeps_a_copy_of_its_reading(tmp_path):

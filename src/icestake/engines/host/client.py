@@ -1,4 +1,4 @@
-"""The client's side of `ask`, `submit`, `collect`, `retire`, `replace` and `handheld`.
+"""The client's side of `ask`, `submit`, `collect`, `retire`, `replace`, `unblock` and `handheld`.
 
 A running host names its Unix datagram socket in RUN/control.json. The socket is abstract, so a run folder may have any
 path and holds nothing that cannot be copied; the token in that file, which only its owner can read, grants access.
@@ -86,6 +86,11 @@ def replace(
     """
     request = {"verb": "replace", "hosts": sorted(addresses.items()), "rack": rack, "are_off": are_off}
     _call(Path(run), request, timeout_s, COLLECT_PATIENCE, "the replacement is not complete")
+
+
+def unblock(run: Path | str, timeout_s: float | None = None) -> None:
+    """Accepts that keys which only lost disks knew are free again. Returns once every host votes on new keys."""
+    _call(Path(run), {"verb": "unblock"}, timeout_s, COLLECT_PATIENCE, "some keys may still wait")
 
 
 def handheld(run: Path | str, x: float, y: float, rounds: int, timeout_s: float | None = None) -> Message:

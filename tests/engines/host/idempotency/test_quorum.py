@@ -582,3 +582,52 @@ def test_a_reading_that_was_refused_for_a_rivals_votes_stays_refused_after_a_los
     world.start(1, is_empty=True)
     assert world.claim("k", (1, "y")) == [False]
     assert world.claim("k", (0, "x")) == [True]
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize("count", [3, 5, 12])
+def test_most_homes_that_lose_their_disks_together_grant_no_key_until_that_is_accepted(make, count, is_restored):
+    world = make(count)
+    homes = quorum.homes([[index] for index in range(count)], quorum._digest("k"))
+    lost, asker = homes[: len(homes) // 2 + 1], homes[-1]
+    assert world.claim("known", (asker, "first")) == [True]
+    for index in lost:
+        world.back_up(index)
+    world.down = set(range(count)) - set(lost)
+    assert world.claim("k", (lost[0], "first")) == [True]
+    for index in lost:
+        if is_restored:
+            world.restore(index)
+        world.start(index, is_empty=not is_restored, is_rebooted=True)
+    world.down = set()
+    for _ in range(2):
+        assert world.claim("k", (asker, "second"), steps=300) == [None]
+        assert world.claim("known", (asker, "first"), (asker, "second")) == [True, False]
+        for index in range(count):
+            world.start(index, is_rebooted=True)
+    for each in world.keys.values():
+        each.accept_loss()
+    assert world.claim("k", (asker, "second"), steps=300) == [True]
+
+
+@pytest.mark.parametrize("late", [3, 5])
+def test_hosts_that_are_first_launched_late_need_no_operator_until_they_lose_disks(make, late):
+    world = make(5)
+    for index in range(late):
+        world.start(index, is_empty=True)
+    assert world.claim("first", (4, "a"), steps=200) == [True]
+    for index in range(3):
+        world.start(index, is_empty=True)
+    assert world.claim("second", (4, "a"), steps=200) == [None]
+
+
+@pytest.mark.parametrize("is_more_lost", [False, True])
+def test_the_loss_of_one_rack_needs_no_operator_unless_another_host_went_with_it(make, is_more_lost):
+    world = make(12)
+    homes = quorum.homes([[index] for index in range(12)], quorum._digest("k"))
+    for index in homes[:3]:
+        world.hosts[index] = world.hosts[index]._replace(rack="north")
+    world.claim("none")
+    for index in homes[:3] + [min(set(range(12)) - set(homes))] * is_more_lost:
+        world.start(index, is_empty=True)
+    assert world.claim("k", (homes[4], "a"), steps=300) == [None if is_more_lost else True]

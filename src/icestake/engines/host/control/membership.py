@@ -1,4 +1,4 @@
-"""The host's side of `retire` and `replace`. The client's repeated requests drive it.
+"""The host's side of `retire`, `replace` and `unblock`. The client's repeated requests drive it.
 
 A change ousts machines for good, so it begins with a roll call, and goes ahead only if no host hears them. One that
 gives keys new homes also needs an answer from all the other hosts, since new keys wait until each has taken part.
@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 
 from icestake.engines.host.addresses import Address, group
 from icestake.engines.host.client import Message
+from icestake.engines.host.idempotency.quorum import Keys
 from icestake.engines.host.transport.majority import Majority, is_majority
 from icestake.engines.host.transport.network import Network
 from icestake.engines.host.transport.packets import Kind
@@ -32,11 +33,11 @@ class _Call:
 
 
 class Membership:
-    def __init__(self, network: Network, majority: Majority, has_all: Callable[[], bool]) -> None:
-        """`has_all` says whether this host has all the keys that are now its own, and has made up the copies."""
-        self._network, self._majority, self._has_all = network, majority, has_all
+    def __init__(self, network: Network, majority: Majority, keys: Keys, has_spread: Callable[[], bool]) -> None:
+        """`has_spread` says whether this host has made up the copies."""
+        self._network, self._majority, self._keys, self._has_spread = network, majority, keys, has_spread
         self._calls: dict[int, _Call] = {}
-        network.handlers |= {Kind.SETTLING: self._asked, Kind.SETTLED: self._answered}
+        network.handlers |= {Kind.SETTLING: self._asked, Kind.SETTLED: self._answered, Kind.UNBLOCK: self._unblocked}
 
     def retire(self, number: int, hosts: Collection[int], are_off: bool) -> Message:
         """`are_off` is the operator's word that the machines will not run again."""
@@ -49,13 +50,17 @@ class Membership:
             if not network.retire(gone):
                 return {"waiting": "this host cannot write to its disks; no host is retired yet"}
         call.has_stood = True
-        living = set(range(len(network.hosts))) - network.retired
-        busy = [host for host in living - {network.index} if call.settled.get(host) != network.members.digest]
-        for host in busy:
-            network.send(host, Kind.SETTLING, _CALL.pack(number))
-        if busy := busy + [network.index] * (not self._is_settled()):
-            return {"waiting": f"the retirement stands, but keys or copies are still due at host {_named(busy)}"}
-        return {"done": {"living": len(living)}}
+        if busy := self._ask_the_busy(number, Kind.SETTLING) + [network.index] * (not self._is_settled()):
+            due = f"keys or copies are still due at host {_named(busy)}"
+            return {"waiting": f"the retirement stands, but {due}; if several lost their disks, see `icestake unblock`"}
+        return {"done": {"living": len(network.hosts) - len(network.retired)}}
+
+    def unblock(self, number: int) -> Message:
+        self._call(number, ())
+        self._keys.accept_loss()
+        if busy := self._ask_the_busy(number, Kind.UNBLOCK) + [self._network.index] * (not self._keys.is_caught_up):
+            return {"waiting": f"host {_named(busy)} does not answer, or waits for one that does not"}
+        return {"done": {}}
 
     def replace(self, number: int, places: Mapping[int, Address], are_off: bool) -> Message:
         network, call = self._network, self._call(number, places)
@@ -84,6 +89,15 @@ class Membership:
         if number not in self._calls and len(self._calls) >= _MOST_CALLS:
             del self._calls[next(iter(self._calls))]
         return self._calls.setdefault(number, _Call(self._network.clock()))
+
+    def _ask_the_busy(self, number: int, kind: Kind) -> list[int]:
+        """Returns the other hosts that have yet to answer this call."""
+        network, settled = self._network, self._calls[number].settled
+        others = set(range(len(network.hosts))) - network.retired - {network.index}
+        busy = [host for host in others if settled.get(host) != network.members.digest]
+        for host in busy:
+            network.send(host, kind, _CALL.pack(number))
+        return busy
 
     def _rack_of(self, address: Address) -> str:
         racks = {each.name: each.rack for each in self._network.hosts}
@@ -152,7 +166,13 @@ class Membership:
 
     def _is_settled(self) -> bool:
         roster = self._network.roster
-        return self._majority.has_outwaited and roster.agreed == roster.changes and self._has_all()
+        is_agreed = self._majority.has_outwaited and roster.agreed == roster.changes
+        return is_agreed and self._keys.is_caught_up and self._has_spread()
+
+    def _unblocked(self, host: int, body: bytes) -> None:
+        self._keys.accept_loss()
+        if self._keys.is_caught_up:
+            self._network.send(host, Kind.SETTLED, body)
 
     def _asked(self, host: int, body: bytes) -> None:
         if self._is_settled():

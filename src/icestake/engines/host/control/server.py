@@ -62,7 +62,7 @@ _TOO_FEW_COPIES = (
 )
 _TOO_FEW = (
     "too few machines answer to be sure that the key names no other reading; "
-    "if hosts are gone for good, see `icestake retire --help`"
+    "if hosts are gone for good, see `icestake retire --help`; if several lost their disks, `icestake unblock --help`"
 )
 
 
@@ -115,9 +115,7 @@ class ControlServer:
             share, network, send, lambda: not (self.closed_because or acks.is_catching_up), lambda: acks.is_whole
         )
         self._membership = (
-            network
-            and self._majority
-            and Membership(network, self._majority, lambda: self._keys.is_caught_up and acks.has_spread())
+            network and self._majority and Membership(network, self._majority, self._keys, acks.has_spread)
         )
         self.visitors = Visitors(share, send)
         self._token, name = secrets.token_hex(16), f"icestake-{secrets.token_hex(8)}"
@@ -221,7 +219,7 @@ class ControlServer:
                     try:
                         if message["verb"] == "collect":
                             self.dispatch.collect(self._number(caller), reply)
-                        elif message["verb"] in ("retire", "replace"):
+                        elif message["verb"] in ("retire", "replace", "unblock"):
                             reply(self._amend(self._number(caller), message))
                         elif message["verb"] == "handheld":
                             self.visitors.visit(self._number(caller), message, reply)
@@ -233,6 +231,8 @@ class ControlServer:
     def _amend(self, number: int, message: Message) -> Message:
         if not (self._membership and self._network):
             raise UserError("this run has only one host")
+        if message["verb"] == "unblock":
+            return self._membership.unblock(number)
         if message["verb"] == "replace":
             labels = [f"rack={message['rack']}"] if message["rack"] else []
             places = {int(host): parse_address([text, *labels], f"host {host}") for host, text in message["hosts"]}

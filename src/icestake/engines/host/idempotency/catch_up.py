@@ -13,13 +13,16 @@ from typing import NamedTuple, Protocol
 from icestake.engines.host.transport.network import Network
 from icestake.engines.host.transport.packets import BODY_BYTES, Kind
 
-_ASKING = struct.Struct("<16sq?")  # the key that a page is to follow, and the asker's `Life`
-_PLACE = struct.Struct("<16s16sB?q?")  # that key, `last`, `blank_seats`, if the asker is known, the giver's `Life`
+_ASKING = struct.Struct("<16sq??")  # the key that a page is to follow, and the asker's `Life`
+# That key, `last`, `blank_seats`, if the asker's chain is known, if the asker was ever a voter, and the giver's `Life`.
+_PLACE = struct.Struct("<16s16sB??q??")
 _WINNER = struct.Struct("<16s16s")  # digests of a key and its reading
 PAGE = (BODY_BYTES - _PLACE.size) // _WINNER.size
 START, END = bytes(16), b"\xff" * 16
 _AT_ONCE, _EVERY_S = 16, 0.5
 _ALL_SEATS = 0xFF
+# Beside the seats: the giver began this life without the disk of its last, and has yet to make up for that.
+NEW_DISK, LOST = 0x40, 0x80
 
 Winners = list[tuple[bytes, bytes]]
 
@@ -31,7 +34,7 @@ class Page(NamedTuple):
 
     @property
     def is_blank(self) -> bool:
-        return bool(self.blank_seats)
+        return bool(self.blank_seats & ~NEW_DISK)
 
 
 class Life(NamedTuple):
@@ -39,6 +42,7 @@ class Life(NamedTuple):
 
     chain: int
     is_fresh: bool
+    is_whole: bool
 
 
 class Home(Protocol):
@@ -49,6 +53,8 @@ class Home(Protocol):
     def is_caught_up(self) -> bool: ...
 
     def meet(self, host: int, life: Life) -> bool: ...
+
+    def knows_as_voter(self, host: int) -> bool: ...
 
     def winners_for(self, host: int, after: bytes) -> Page | None: ...
 
@@ -73,7 +79,9 @@ class Recall:
         self._givers = {host: _Giver() for host in others if host not in network.retired}
         self._turns = deque(host for host in self._givers if host in partners)
         self._unheard, self._strangers = set(self._givers), set[int]()
+        self._unaware: set[int] = set()  # partners that have answered, and do not know this host as a voter
         self._is_wide = False
+        self.has_lost_disk = False  # only the other hosts can tell that from a first launch that is late
         self._due_s = clock()
         network.handlers |= {Kind.RECALL: self._asked, Kind.WINNERS: self._answered}
 
@@ -81,6 +89,17 @@ class Recall:
     def is_done(self) -> bool:
         """Whether it has the winners of every host."""
         return not self._unheard
+
+    @property
+    def is_loss_within_a_rack(self) -> bool:
+        """Then another rack has a copy of every confirmed reading, and so knows its key."""
+        hosts = self._network.hosts
+        others = [giver for host, giver in self._givers.items() if hosts[host].rack != hosts[self._network.index].rack]
+        return bool(others) and not any(giver.lacking_seats & NEW_DISK for giver in others)
+
+    def has_lost(self, host: int, seat: int) -> bool:
+        """Whether winners in that seat may have gone with a disk of that host."""
+        return bool(self._givers[host].lacking_seats & LOST) and not self.has_all_of(host, seat)
 
     def has_all_of(self, host: int, seat: int) -> bool:
         """Whether it has every winner that this host ever recorded in that seat."""
@@ -91,7 +110,7 @@ class Recall:
         return self._givers[host].vouches and host not in self._unheard
 
     def work(self) -> None:
-        if (self._unheard or self._strangers) and self._clock() >= self._due_s:
+        if self._clock() >= self._due_s:
             self._due_s = self._clock() + _EVERY_S
             is_behind = not self._home.is_caught_up
             if is_behind and not self._is_wide and self._unheard.isdisjoint(self._partners):
@@ -99,7 +118,8 @@ class Recall:
             self._turns = deque(host for host in self._turns if self._is_needed(host, is_behind))
             for _ in range(min(_AT_ONCE, len(self._turns))):
                 self._ask_next()
-            for host in self._strangers.difference(self._turns):
+            to_tell = self._unaware if self._unaware and self._home.life.is_whole else set()
+            for host in (self._strangers | to_tell).difference(self._turns):
                 self._ask(host)
             for host in self._turns:
                 if self._givers[host].life not in (None, self._network.life_of(host)):  # so it took no question
@@ -130,11 +150,17 @@ class Recall:
         after, *life = _ASKING.unpack(body)
         is_known = self._meet(host, Life(*life))
         if page := self._home.winners_for(host, after):
-            place = _PLACE.pack(after, page.last, page.blank_seats, is_known, *self._home.life)
+            is_voter = self._home.knows_as_voter(host)
+            place = _PLACE.pack(after, page.last, page.blank_seats, is_known, is_voter, *self._home.life)
             self._network.send(host, Kind.WINNERS, place + b"".join(_WINNER.pack(*winner) for winner in page.winners))
 
     def _answered(self, host: int, body: bytes) -> None:
-        after, last, blank_seats, is_known, *life = _PLACE.unpack_from(body)
+        after, last, blank_seats, is_known, was_voter, *life = _PLACE.unpack_from(body)
+        self.has_lost_disk |= was_voter and not self._home.life.is_whole
+        if was_voter:
+            self._unaware.discard(host)
+        elif host in self._partners:
+            self._unaware.add(host)
         self._meet(host, Life(*life))
         giver = self._givers[host]
         if giver.after != after or not self._home.learn(list(_WINNER.iter_unpack(body[_PLACE.size :]))):

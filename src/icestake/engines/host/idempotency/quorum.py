@@ -8,7 +8,8 @@ are half or more.
 One rule holds at every size. A home whose votes may be old abstains until it has the winners of every host, or of most
 of a key's other homes that have caught up. Its votes may be old after a reboot, a lost disk or a retirement, and after
 any restart unless its machine and half the other homes show that they are not.
-Every host that holds a reading knows its key too, so a key outlives all its homes. The
+Every host that holds a reading knows its key too, so a key outlives all its homes. But if most of them have lost their
+disks together, nothing shows that an unknown key is new, and they abstain until an operator accepts that. The
 client's repeated requests drive the retries.
 """
 
@@ -25,7 +26,7 @@ from itertools import islice
 from typing import NamedTuple
 
 from icestake.engines.host.addresses import group
-from icestake.engines.host.idempotency.catch_up import END, PAGE, Life, Page, Recall, Winners
+from icestake.engines.host.idempotency.catch_up import END, LOST, NEW_DISK, PAGE, Life, Page, Recall, Winners
 from icestake.engines.host.idempotency.homes import Machines, copysets_of, homes
 from icestake.engines.host.idempotency.store import Places, Votes
 from icestake.engines.host.transport.network import Network
@@ -89,6 +90,7 @@ class Keys:
         self._cast: dict[bytes, Vote] = {}  # the new votes of the sync in hand
         self._granted: Winners = []  # to this host's clients since then, by other homes
         self._is_sharing, self._sync_due_s = False, -math.inf
+        self._is_loss_accepted = self._has_warned = False
         self._copysets = copysets_of(self._machines, self._index)
         self._recall = network and self._new_recall(network)
         if network:
@@ -99,6 +101,15 @@ class Keys:
     def is_caught_up(self) -> bool:
         """Whether it may vote on every key whose home it is."""
         return bool(self._copysets) and all(map(self._may_vote_in, self._copysets))
+
+    @property
+    def is_blocked(self) -> bool:
+        """Whether it has heard every host, and only `accept_loss` can let it vote on all its keys."""
+        return bool(self._recall and self._recall.is_done) and self._has_lost_votes and not self.is_caught_up
+
+    def accept_loss(self) -> None:
+        """The operator's word that a key which only lost disks knew is free again."""
+        self._is_loss_accepted = True
 
     def claim(self, key: str, meaning: object, waiter: Waiter | None = None) -> bool | None:
         """Whether the key names this reading. None while too few homes have answered: call again.
@@ -158,6 +169,9 @@ class Keys:
             if not self._votes.is_caught_up and self.is_caught_up:
                 self._votes.note_caught_up()
                 log.info("this host has learnt the granted keys, and votes on new ones again")
+            if not self._has_warned and self.is_blocked:
+                self._has_warned = True
+                log.warning("other hosts lack their disks too; if new keys go on waiting, see `icestake unblock`")
 
     def close(self, is_over: bool = False) -> None:
         self._votes.close(is_over)
@@ -165,10 +179,13 @@ class Keys:
     @property
     def life(self) -> Life:
         has_learnt = not self._recall or self._recall.is_done or all(map(self._has_learnt, self._copysets))
-        return Life(self._votes.chain, not self._votes.is_current or has_learnt)
+        return Life(self._votes.chain, not self._votes.is_current or has_learnt, self._votes.is_whole)
 
     def meet(self, host: int, life: Life) -> bool:
         return self._votes.meet(host, *life)
+
+    def knows_as_voter(self, host: int) -> bool:
+        return host in self._votes.voters
 
     def winners_for(self, host: int, after: bytes) -> Page | None:
         if not (self._has_learnt_all() and self.learn(self._granted)):
@@ -179,7 +196,9 @@ class Keys:
             wanted = [winner for winner in page if host in homes(self._machines, winner[0])]
             last = wanted[PAGE - 1][0] if len(wanted) > PAGE else page[-1][0] if len(page) == _SCANNED_AT_ONCE else END
             blank = (seat for seat, copyset in enumerate(self._copysets) if not self._speaks_for(copyset))
-            return Page(wanted[:PAGE], last, sum(1 << seat for seat in blank))
+            is_new_disk = self._has_lost_votes or bool(self._recall and self._recall.has_lost_disk)
+            losses = LOST * self._has_lost_votes | NEW_DISK * is_new_disk
+            return Page(wanted[:PAGE], last, sum(1 << seat for seat in blank) | losses)
         return None
 
     def learn(self, winners: Winners) -> bool:
@@ -293,10 +312,29 @@ class Keys:
         Or if it has the votes of its last life on this machine, and no life elsewhere can have voted since. Such a life
         would have met most of the other homes.
         """
-        if not (recall := self._recall) or self._is_new or recall.is_done or self._has_learnt(copyset):
+        if not (recall := self._recall) or self._is_new or self._has_learnt(copyset):
             return True
+        if recall.is_done:
+            return not self._has_lost_most_of(copyset)
         vouching = sum(all(map(recall.is_known_to, hosts)) for hosts in copyset if self._index not in hosts)
         return self._votes.is_current and 2 * vouching >= len(copyset) - 1
+
+    @property
+    def _has_lost_votes(self) -> bool:
+        may_have_voted = bool(self._recall and (self._recall.has_lost_disk or not self._recall.is_done))
+        return may_have_voted and not (self._votes.is_whole or self._is_loss_accepted)
+
+    def _has_lost_most_of(self, copyset: Machines) -> bool:
+        """Whether this home and others that have lost their votes could have granted a key among themselves."""
+        recall = self._recall
+        assert recall
+        if not self._has_lost_votes or recall.is_loss_within_a_rack:
+            return False
+        lost = sum(
+            self._index in hosts or any(recall.has_lost(host, seat) for host in hosts)
+            for seat, hosts in enumerate(copyset)
+        )
+        return 2 * lost > len(copyset)
 
     def _has_learnt(self, copyset: Machines) -> bool:
         """Whether it has the winners of some other member of every majority."""

@@ -37,7 +37,8 @@ PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous =
 CREATE TABLE IF NOT EXISTS votes (key BLOB PRIMARY KEY, reading BLOB, has_won INTEGER) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS state (one INTEGER PRIMARY KEY, stamp INTEGER, chain INTEGER, seal INTEGER, total INTEGER);
 INSERT INTO state SELECT 1, 0, 0, 0, 0 WHERE NOT EXISTS (SELECT * FROM state);
-CREATE TABLE IF NOT EXISTS chains (host INTEGER PRIMARY KEY, chain INTEGER)"""
+CREATE TABLE IF NOT EXISTS chains (host INTEGER PRIMARY KEY, chain INTEGER);
+CREATE TABLE IF NOT EXISTS voters (host INTEGER PRIMARY KEY)"""
 _SAME_TIME_S = 0.1
 _WITNESSED = struct.Struct("<qqq")  # stamp, chain, and the view in which it had caught up
 
@@ -78,8 +79,11 @@ class Votes:
         self._stamp = max(found.stamp, stamp)
         self._chains: dict[int, int] = {}  # the other hosts'
         self._met: set[int] | None = None  # those whose chains the file lacks; None if its list is not this one
-        if self.is_current:
-            with self.reading() as opened:
+        self.voters: set[int] = set()  # the other hosts that this one has ever known to be fit to vote
+        self._new_voters: set[int] = set()  # that the file lacks
+        with self.reading() as opened:
+            self.voters = _voters(opened())
+            if self.is_current:
                 self._chains = dict(opened().execute("SELECT * FROM chains"))
         self._save(is_last=False)
         self._write()
@@ -114,19 +118,24 @@ class Votes:
         """As this one last met it. 0 if it cannot vouch for any."""
         return self._chains.get(host, 0)
 
-    def meet(self, host: int, chain: int, is_fresh: bool) -> bool:
+    def meet(self, host: int, chain: int, is_fresh: bool, is_whole: bool) -> bool:
         """Notes another host's life. Whether no life of another chain has come between.
 
         A life `is_fresh` if it does not rely on its chain. One that does is known from an earlier life, or as the
         first that was ever met.
         """
         is_known = is_fresh or self._chains.get(host, chain * self._is_new) == chain
+        if is_new_voter := is_whole and host not in self.voters:
+            self.voters.add(host)
+            self._new_voters.add(host)
         if self._chains.get(host) != chain * is_known:
             self._chains[host] = chain * is_known
             if self._met is not None:
                 self._met.add(host)
             if not self._write():
                 _witness(self._witness, self._stamp, 0, self._view)  # so that the next life does not trust its list
+        elif is_new_voter:
+            self._write()
         return is_known
 
     def close(self, is_over: bool = False) -> None:
@@ -142,13 +151,14 @@ class Votes:
         with self.reading() as opened:
             with _transaction(opened()) as db:
                 _put(db, votes)
+                _put_voters(db, self._new_voters)
                 if self._met is None:
                     _put_chains(db, self._chains.items())
                 else:
                     db.executemany("REPLACE INTO chains VALUES (?, ?)", ((h, self._chains[h]) for h in self._met))
                 self._seal = self._seal or (_new_seal(self._folder) if self.is_whole else 0)
                 self._put_state(db, self.chain, self._seal)
-            self._met = set()
+            self._met, self._new_voters = set(), set()
             _witness(self._witness, self._stamp, self.chain * self.is_caught_up, self._view)
             return True
         return False
@@ -219,6 +229,7 @@ def _as_os_error() -> Iterator[None]:
 
 def _unite(source: sqlite3.Connection, target: sqlite3.Connection, is_newer: bool) -> None:
     _put(target, source.execute("SELECT * FROM votes"))
+    _put_voters(target, _voters(source))
     if is_newer:
         _put_chains(target, source.execute("SELECT * FROM chains"))
 
@@ -243,6 +254,14 @@ def _is_news(vote: Row, held: Row | None) -> bool:
 def _put_chains(db: sqlite3.Connection, chains: Iterable[tuple[int, int]]) -> None:
     db.execute("DELETE FROM chains")
     db.executemany("INSERT INTO chains VALUES (?, ?)", chains)
+
+
+def _voters(db: sqlite3.Connection) -> set[int]:
+    return {host for (host,) in db.execute("SELECT host FROM voters")}
+
+
+def _put_voters(db: sqlite3.Connection, hosts: Iterable[int]) -> None:
+    db.executemany("REPLACE INTO voters VALUES (?)", ((host,) for host in hosts))
 
 
 def _crc(vote: Row) -> int:
@@ -276,6 +295,7 @@ def _examine(folder: Path) -> _State:
                 _check_total(db)
                 stamp, chain, seal = db.execute("SELECT stamp, chain, seal FROM state").fetchone()
                 dict(db.execute("SELECT host, chain FROM chains"))
+                _voters(db)
                 if is_copy:
                     db.execute("UPDATE state SET seal = 0")
         if not stamp:  # as release 0.7.0 left it, or not there

@@ -55,6 +55,7 @@ _FOR_CLIENTS = (
     Kind.GOSSIP,
     Kind.SETTLING,
     Kind.SETTLED,
+    Kind.UNBLOCK,
 )
 # These mean nothing to a host with another roster, since other machines then speak for the keys.
 _WITHIN_A_ROSTER = Kind.GOSSIP, Kind.CLAIM, Kind.VOTE, Kind.RECALL, Kind.WINNERS, Kind.SETTLING, Kind.SETTLED

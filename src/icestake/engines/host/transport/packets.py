@@ -41,6 +41,7 @@ class Kind(IntEnum):
     GOSSIP = 21
     SPARE = 22
     DROP = 23
+    UNBLOCK = 24
 
 
 class Packet(NamedTuple):
