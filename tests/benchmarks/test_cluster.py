@@ -1,6 +1,7 @@
 """Hosts in the seeded simulation. `python -m benchmarks.cluster --hosts N --seeds SEED --history` replays a failure."""
 
 import math
+from contextlib import suppress
 from itertools import islice
 
 import pytest
@@ -11,7 +12,7 @@ from icestake.engines.host.idempotency.quorum import Keys
 from icestake.engines.host.replication.placement import Keepers, far_first
 from icestake.engines.host.replication.replica import Mirror
 from icestake.engines.host.transport.network import Network
-from icestake.errors import UserError
+from icestake.errors import LaterError, UserError
 from icestake.stake.ports import Reading
 from icestake.storage.ack_log import AckLog
 from icestake.storage.retirements import replaced_in_company
@@ -273,3 +274,16 @@ def test_one_silent_machine_is_replaced_only_on_the_operators_word_that_it_is_of
         with pytest.raises(UserError, match="--switched-off"):
             finish(world, "replace", {2: world.add_spare(2).address})
         assert not world.members[0].network.roster.changes
+
+
+def test_a_crowd_of_calls_to_retire_a_host_do_not_restart_each_other():
+    with simulation(1, 5) as world:
+        world.has_clients = False
+        world.run(3)
+        world.members[4].kill(math.inf)
+        for _ in range(30):
+            for call in range(100):
+                with suppress(LaterError):
+                    world.members[0].running().membership.retire(call, [4], False)
+            world.run(0.5)
+        assert world.members[0].network.retired == {4}

@@ -114,7 +114,7 @@ def _run(share: Share) -> None:
     if share.speedup is not None and not 0 < share.speedup < math.inf:
         raise UserError("--speedup must be a positive number")
     check_capacity(share)
-    out, with_room.is_limited = share.out, not share.hosts
+    out, with_room.is_limited = share.out, False
     try:
         share = replace(share, scenario=start_run(share.scenario, out, _details(share), rejoin=bool(share.hosts)))
         with sole_use(out), operator_log(out), signal_check() as check_signals, ExitStack() as locks:
@@ -143,7 +143,7 @@ def _run(share: Share) -> None:
             finally:
                 with_room(partial(recover, out))
                 saved_data.save(out, disks, is_dumped)
-            with_room(partial(write_whole, out / FINISHED_FILE, b""))
+            with_room.from_memory(partial(write_whole, out / FINISHED_FILE, b""))
     except OSError as error:
         raise UserError(f"the run cannot go on: {error}") from error
 

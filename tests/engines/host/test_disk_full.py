@@ -6,10 +6,13 @@ import signal
 import subprocess
 import sys
 from contextlib import closing
+from itertools import count
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
+from icestake.engines import processes
 from icestake.engines.host import console, disk_full, health
 from icestake.engines.host.channel import Loop
 from icestake.engines.host.control import server
@@ -125,3 +128,30 @@ def test_a_new_journal_waits_for_room_to_sync_its_folders(tmp_path, monkeypatch)
         recorder.ack(60.0, "a", "tape", "a", "b", 40.0)
         recorder.commit()
     assert tries == [tmp_path / "journal"] * 2 + [tmp_path] * 2
+
+
+@pytest.mark.parametrize("sync", ["fsync", "fdatasync"])
+def test_a_host_outlasts_syncs_that_give_io_errors(tmp_path, monkeypatch, sync):
+    share, real, tries = Share(make(tmp_path, line(2)), tmp_path), getattr(os, sync), count()
+
+    def fail_at_times(fd):
+        if next(tries) % 4 == 0:
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        real(fd)
+
+    monkeypatch.setattr(os, sync, fail_at_times)
+    health.Health(share)
+    with Recorder(tmp_path, "host0", 1) as record:
+        for size in range(5):
+            record.traffic(size, "a", size)
+            record.commit()
+    assert Record(tmp_path).table("traffic")["bytes"].to_pylist() == list(range(5))
+
+
+def test_a_run_that_cannot_resume_outwaits_a_disk_that_is_full_for_five_minutes(tmp_path, monkeypatch):
+    waits_s = []
+    monkeypatch.setattr(disk_full, "time", SimpleNamespace(monotonic=lambda: sum(waits_s), sleep=waits_s.append))
+    monkeypatch.setattr(processes, "Supervisor", Mock())
+    full_at_first(monkeypatch, processes, "recover", 3000)
+    processes.run_processes(make(tmp_path, line(2)), tmp_path / "run")
+    assert sum(waits_s) > 299 and (tmp_path / "run" / processes.FINISHED_FILE).exists()

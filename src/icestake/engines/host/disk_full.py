@@ -1,4 +1,4 @@
-"""A full disk holds up a host's record, and so the host, until there is room again."""
+"""A full or failing disk holds up a host's record, and so the host, until it takes the write."""
 
 import errno
 import logging
@@ -10,6 +10,7 @@ log = logging.getLogger(__name__)
 
 MOST_WAIT_S = 60.0
 _RETRY_S = 0.1
+_OF_ROOM = errno.ENOSPC, errno.EDQUOT
 
 _Result = TypeVar("_Result")
 
@@ -19,19 +20,27 @@ class _Patience:
 
     def __init__(self) -> None:
         self._full_since_s: float | None = None
-        self.is_limited = False  # to `MOST_WAIT_S`, as when the host has been told to stop
+        self.is_limited = False  # to `MOST_WAIT_S`, once the host has been told to stop
 
     def __call__(self, write: Callable[[], _Result]) -> _Result:
         """`write` must be safe to repeat."""
+        return self._repeat(write, _OF_ROOM)
+
+    def from_memory(self, write: Callable[[], _Result]) -> _Result:
+        """For a write that reads no file, so that an I/O error is no bad sector's, and may pass too."""
+        return self._repeat(write, (*_OF_ROOM, errno.EIO))
+
+    def _repeat(self, write: Callable[[], _Result], passing: tuple[int, ...]) -> _Result:
         while True:
             try:
                 result = write()
             except OSError as error:
-                if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                if error.errno not in passing:
                     raise
                 if (since_s := self._full_since_s) is None:
                     since_s = self._full_since_s = time.monotonic()
-                    log.warning("the run's disk is full; waiting for room")
+                    state = "is full; waiting for room" if error.errno in _OF_ROOM else f"fails ({error}); trying again"
+                    log.warning("the run's disk %s", state)
                 if self.is_limited and time.monotonic() - since_s > MOST_WAIT_S:
                     raise
                 time.sleep(_RETRY_S)

@@ -36,7 +36,9 @@ class Health:
         self._path = share.out / FOLDER / f"{share.index}-{time.time_ns() // 1000}.json"
         self._path.parent.mkdir(exist_ok=True)
         ids = [share.scenario.stakes.ids[row] for row in share.rows]
-        with_room(partial(write_whole, self._path.with_name(f"{share.index}.stakes.json"), json.dumps(ids).encode()))
+        with_room.from_memory(
+            partial(write_whole, self._path.with_name(f"{share.index}.stakes.json"), json.dumps(ids).encode())
+        )
         self._peak_bytes = self._peak_stake_bytes = 0
         self._started_s = time.monotonic()
         self._cpu_before_s = 0.0
@@ -102,5 +104,5 @@ class Health:
         self._peak_bytes = max(self._peak_bytes, stake_bytes * len(stakes) + engine_bytes)
         self._peak_stake_bytes = max(self._peak_stake_bytes, stake_bytes)
         report |= {"peak_memory_bytes": self._peak_bytes, "peak_bytes_per_stake_process": self._peak_stake_bytes}
-        with_room(partial(write_whole, self._path, json.dumps(report, indent=2).encode() + b"\n"))
+        with_room.from_memory(partial(write_whole, self._path, json.dumps(report, indent=2).encode() + b"\n"))
         self.saved_s = report["last_s"]

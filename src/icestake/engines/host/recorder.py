@@ -35,4 +35,4 @@ class Recorder(RecordWriter):
         super().close()
 
     def _attempt(self, write: Callable[[], object]) -> object:
-        return with_room(write)
+        return with_room.from_memory(write)

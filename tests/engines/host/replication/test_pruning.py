@@ -4,7 +4,11 @@ import math
 
 from benchmarks.cluster.run import simulation
 from benchmarks.cluster.wire import Cut
+from icestake.engines.host.replication import replica
+from icestake.engines.host.transport.packets import Kind
 from icestake.stake.ports import Reading
+from icestake.storage import ack_log
+from icestake.storage.logs import read_logs
 from tests.engines.host.replication.test_replica import buddies, some_acks, world  # noqa: F401
 
 
@@ -51,3 +55,19 @@ def test_a_keeper_is_not_passed_over_for_an_offer_that_has_since_been_withdrawn(
     mirror._waiting_s[buddies(2)[0]] = world.now_s  # as for the log of a lost host, which has now returned
     world.run(5)
     assert mirror._chosen(2) == buddies(2)
+
+
+def test_late_word_of_a_copy_that_has_since_been_dropped_does_not_count(world):  # noqa: F811
+    owner, stand_in = world.machines[2], min(set(world.machines) - {2, *buddies(2)})
+    owner.mirror.add(some_acks(2, 0, 5))
+    world.run(10)
+    owner.handlers[Kind.HAVE](stand_in, replica._holding(owner.mirror._own, True))
+    assert not owner.mirror._stream(stand_in, (2, owner.life)).held
+
+
+def test_a_reader_misses_no_copy_that_is_dropped_after_it_was_found(tmp_path):
+    kept, dropped = (tmp_path / folder / f"2-1{ack_log.SUFFIX}" for folder in (".", "stand-in"))
+    kept.write_bytes(b"".join(map(ack_log.encode, acks := some_acks(2, 0, 5))))
+    problems = []
+    assert [each.ack for each in read_logs([dropped, kept], {}, problems, lambda _: (), dict, {})] == acks
+    assert not problems

@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 
 from icestake.engines.host.addresses import Address, group
 from icestake.engines.host.client import Message
+from icestake.engines.host.control.calls import Calls
 from icestake.engines.host.idempotency.quorum import Keys
 from icestake.engines.host.transport.majority import Majority, is_majority
 from icestake.engines.host.transport.network import Network
@@ -36,7 +37,7 @@ class Membership:
     def __init__(self, network: Network, majority: Majority, keys: Keys, has_spread: Callable[[], bool]) -> None:
         """`has_spread` says whether this host has made up the copies."""
         self._network, self._majority, self._keys, self._has_spread = network, majority, keys, has_spread
-        self._calls: dict[int, _Call] = {}
+        self._calls = Calls(_MOST_CALLS, "changes of its hosts", lambda: _Call(network.clock()))
         network.handlers |= {Kind.SETTLING: self._asked, Kind.SETTLED: self._answered, Kind.UNBLOCK: self._unblocked}
 
     def retire(self, number: int, hosts: Collection[int], are_off: bool) -> Message:
@@ -56,7 +57,6 @@ class Membership:
         return {"done": {"living": len(network.hosts) - len(network.retired)}}
 
     def unblock(self, number: int) -> Message:
-        self._call(number, ())
         self._keys.accept_loss()
         if busy := self._ask_the_busy(number, Kind.UNBLOCK) + [self._network.index] * (not self._keys.is_caught_up):
             return {"waiting": f"host {_named(busy)} does not answer, or waits for one that does not"}
@@ -86,13 +86,11 @@ class Membership:
         count = len(self._network.hosts)
         if strangers := set(hosts) - set(range(count)):
             raise UserError(f"there is no host {min(strangers)}: the hosts are numbered from 0 to {count - 1}")
-        if number not in self._calls and len(self._calls) >= _MOST_CALLS:
-            del self._calls[next(iter(self._calls))]
-        return self._calls.setdefault(number, _Call(self._network.clock()))
+        return self._calls.asked(number)
 
     def _ask_the_busy(self, number: int, kind: Kind) -> list[int]:
         """Returns the other hosts that have yet to answer this call."""
-        network, settled = self._network, self._calls[number].settled
+        network, settled = self._network, self._calls.asked(number).settled
         others = set(range(len(network.hosts))) - network.retired - {network.index}
         busy = [host for host in others if settled.get(host) != network.members.digest]
         for host in busy:

@@ -126,7 +126,7 @@ class ControlServer:
             network.handlers |= {Kind.REQUEST: self._relayed_here, Kind.REPLY: self._relayed_back}
         self._control = share.out / client.CONTROL_FILE
         control = {"version": client.VERSION, "socket": name, "token": self._token, "pid": os.getpid()}
-        with_room(partial(write_whole, self._control, json.dumps(control).encode(), mode=0o600))
+        with_room.from_memory(partial(write_whole, self._control, json.dumps(control).encode(), mode=0o600))
 
     def close(self) -> None:
         self._control.unlink(missing_ok=True)

@@ -44,7 +44,7 @@ _SILENT_BEATS = 5
 _UNVOUCHED_SILENCES = 5  # a new keeper has that long to hear the others
 _UNREACHABLE_S = 10.0  # until then a silent host may only have stalled, and a submitted reading waits for it
 _FREE_STAND_INS, _MOST_BACKOFF_S = 4, 60.0  # each one beyond those puts off the next by another such silence
-_SPARE_S = 30.0  # a copy that nobody has offered for so long may be spare. No packet about it is still on its way
+_SPARE_S = 30.0  # a copy that nobody has offered for so long may be spare
 _WANT_AGAIN_S, _WANTS_AT_ONCE = 0.25, 16
 _MENDING_S = 2.0  # after this long a gap may be in every copy, and is asked for less often
 
@@ -649,7 +649,8 @@ class Mirror:
 
     def _has(self, host: int, body: bytes) -> None:
         owner, life, size = _PLACE.unpack_from(body)
-        stream = self._stream(host, (owner, life))
+        if not (stream := self._streams.get((host, (owner, life)))):  # it is late, and that copy may be gone
+            return
         if size >= stream.held:
             stream.gaps = list(_GAP.iter_unpack(body[_PLACE.size :]))
         if size > stream.held:
