@@ -31,4 +31,7 @@ Its offer looks like a later row of the same value. Asking about it, [as for a s
 Refusing every offer that has a later twin is not safe either, since a log can repeat a value. But the slot `inherited` can name the very rows that the old release left unanswered, and now does.
 A stake refuses an earlier twin of those alone, in every life. `test_a_logs_row_that_an_earlier_release_had_yet_to_deliver_is_not_stored_again` has 30 draws at 60% loss, with up to two more restarts.
 
-**Left.** A replaced host withholds those rows while a machine that may keep its readings is out of reach. A row that both ends had lost was thought to be handed out anew after a restart. One run of a lone host did not show that, since a start gives `acks/` back to the stakes first.
+**A row that both ends had lost** could be handed out anew after a restart, if they lost it after the host had given it back. A host now holds each pair's newest row against `acks/` before it hands out any:
+`test_a_restarted_host_hands_out_no_row_of_a_field_log_again`. That costs one more pass over `acks/` at each start, with a field log alone.
+
+**Left.** A replaced host withholds those rows while a machine that may keep its readings is out of reach. If the ends are on two hosts, only the one that acknowledged the row has it in `acks/`. The other hands it to the same asker again. In one run with real stakes it got the same id; it gets another if that stake's clock now dates it otherwise. That case of the test is expected to fail.

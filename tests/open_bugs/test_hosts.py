@@ -1,12 +1,23 @@
 """Open bugs of many hosts."""
 
 import math
+import shutil
+
+import pytest
 
 from benchmarks.cluster.run import simulation
 from benchmarks.cluster.wire import Cut
+from icestake.engines.host import client
+from icestake.errors import noted_in
+from icestake.record.whole import open_record
 from icestake.stake.ports import Reading
 from tests.engines.host.idempotency.test_quorum import World
+from tests.engines.host.support import acks, answer, estimates, eventually, fleet, line
+from tests.engines.host.test_batteries import energy
 from tests.open_bugs.marks import expect_failure
+from tests.record.promises.test_durable import restored_with_a_point
+from tests.record.test_accounting import ALL, RACK, Hosts
+from tests.world.support import fault, make, write
 
 
 def test_some_new_keys_are_granted_after_a_power_cut_that_one_host_of_twelve_does_not_survive(tmp_path, request):
@@ -33,3 +44,85 @@ def test_hosts_that_are_cut_off_together_acknowledge_nothing_that_they_alone_hol
     assert released[0] == 1
     expect_failure(request, "ranging carries on through a cut, so losing those hosts takes acknowledged readings")
     assert released[1] == 1
+
+
+@pytest.mark.parametrize("table", ["faults", "estimates"])
+def test_a_record_opens_again_once_its_host_has_restarted_beside_a_damaged_part(tmp_path, request, table):
+    path = write(tmp_path, line(4), duration_s=864_000, fault=[fault("silence", 800_000, 60, 3)])
+    with fleet(tmp_path, path, 1, 300) as hosts:
+        answer(run := hosts.runs[0], "s1")
+        hosts.stop()
+        next(run.glob(f"{table}/*.parquet")).write_bytes(b"damaged")
+        hosts.start(0)
+        answer(run, "s1", answer(run, "s1")["t_s"])
+        hosts.stop()
+    with noted_in(refusals := []):
+        open_record([run], [table])
+    if table == "estimates":
+        expect_failure(request, "estimates cannot be made again, and may have held a vanished stake's last place")
+    assert not refusals
+
+
+def test_a_host_that_lost_both_its_folders_leaves_a_flat_stake_off(tmp_path, request):
+    with fleet(tmp_path, write(tmp_path, line(4), duration_s=864_000, power={"gps_mw": 1e7}), 2, 300) as hosts:
+        answer(run := hosts.runs[0], "s1")
+        eventually(lambda: any(row["wh"] >= 80 for row in energy(run, "s0")))
+        hosts.hosts[0].kill()
+        for folder in (run, hosts.data[0]):
+            shutil.rmtree(folder)
+        hosts.start(0)
+        answer(run, "s1", answer(run, "s1")["t_s"] + 300)
+        hosts.stop()
+    expect_failure(request, "no other machine keeps what a battery has given")
+    assert not estimates(run)["s0"]
+
+
+def test_a_collection_frees_room_in_a_hosts_log(tmp_path, request):
+    def copies():
+        return sum(b"first tape" in path.read_bytes() for path in tmp_path.glob("data?/*/mirror/*"))
+
+    with fleet(tmp_path, write(tmp_path, line(4), duration_s=864_000), 2, 300) as hosts:
+        answer(run := hosts.runs[0], "s3")
+        client.submit(run, "s0", "s1", 40.0, "first tape", 120)
+        eventually(lambda: not any(map(client.collect(run).get, ("failed", "unreached", "absent"))))
+        assert (before := copies()) >= 2
+        answer(run, "s0", hosts.now_s() + 900)
+        after = copies()
+    expect_failure(request, "a collection has one copy, so a log and its two copies are never pruned")
+    assert after < before
+
+
+def test_readings_leaves_no_doubt_after_two_machines_lost_their_folders_and_no_reading(tmp_path, request):
+    hosts = Hosts(make(tmp_path, line(8), duration_s=86_400), tmp_path)
+    hosts.run(ALL)
+    hosts.end(RACK, is_clean=False)
+    for host in RACK:
+        hosts.lose(host, "both")
+    hosts.run(ALL)
+    expect_failure(request, "they may have been cut off first, and no operator can say that they were not")
+    assert hosts.verdict() == "whole"
+
+
+def test_check_judges_a_folder_that_was_restored_from_a_backup(tmp_path, request):
+    verdict = restored_with_a_point(tmp_path, 9).check().promises["durable"]
+    expect_failure(request, "the traffic after the backup is lost, and a normal point's count rests on it")
+    assert verdict.is_whole
+
+
+@pytest.mark.parametrize("has_recorded_it", [True, False])
+def test_a_restarted_host_hands_out_no_row_of_a_field_log_again(tmp_path, request, has_recorded_it):
+    """The double cannot tell a row that it holds, like a stake that has lost it and now dates it otherwise."""
+    (tmp_path / "field.csv").write_text("t_s,a,b,range_m\n0,s0,s1,40")
+    with fleet(tmp_path, write(tmp_path, line(2), readings="field.csv", duration_s=864_000), 2, 600) as hosts:
+        answer(hosts.runs[0], "s1")
+        (first,) = {row["reading"] for row in eventually(lambda: acks(*hosts.runs))}
+        index = int(bool(acks(hosts.runs[1])) == has_recorded_it)
+        hosts.hosts[index].kill()
+        wakes = len(estimates(hosts.runs[index])[f"s{index}"])
+        hosts.start(index)
+        answer(hosts.runs[index], f"s{index}")
+        eventually(lambda: len(estimates(hosts.runs[index])[f"s{index}"]) > wakes + 80)
+        hosts.stop()
+    if not has_recorded_it:
+        expect_failure(request, "only the host of the end that acknowledged a row knows that it was used")
+    assert {row["reading"] for row in acks(*hosts.runs)} == {first}

@@ -134,6 +134,11 @@ class Emulator:
         if isinstance(self._links, FieldLinks):
             self._links.released_s = t_s
 
+    def mark_used(self, places: np.ndarray) -> None:
+        """These rows of a field log were handed out by an earlier life."""
+        if isinstance(self._links, FieldLinks):
+            self._links.mark_used(places)
+
     def run_flat(self, step: int) -> list[int]:
         """Call it before `wake`. Returns the rows whose batteries ran out in the step before. They never wake again."""
         if not self.batteries:

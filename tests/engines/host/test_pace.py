@@ -4,6 +4,7 @@ from types import SimpleNamespace
 import pytest
 
 from icestake.engines.host.pace import STALE_ROUNDS, Pace
+from tests.open_bugs.marks import expect_failure
 from tests.stake.ledger.net import ROUND_S, Net
 
 START_AT = 1000.0
@@ -164,3 +165,12 @@ def test_clients_are_told_how_long_an_overloaded_hosts_rounds_really_take():
         work_until(pace, now_s, now_s + 3 * bool(pace.take(now_s) or pace.take(now_s) or pace.take(now_s)))
         now_s += 3
     assert pace.round_wall_s == 24
+
+
+def test_a_host_at_five_times_the_speed_up_that_its_cores_hold_does_not_go_on_with_closed_ground(request):
+    """Ground closes if two rounds in three are skipped."""
+    (pace, counts), now_s = make(), START_AT
+    while not pace.is_over:
+        now_s += 5.0 if pace.take(now_s) else 0.1
+    expect_failure(request, "no host refuses such a speed-up, and all must keep one clock")
+    assert counts["skipped_rounds"] < 67

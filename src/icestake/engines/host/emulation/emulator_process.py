@@ -24,6 +24,7 @@ from icestake.engines.host.emulation.battery_notes import BatteryNotes
 from icestake.engines.host.emulation.collection import Crew
 from icestake.engines.host.emulation.stake_handle import Row, StakeHandle
 from icestake.engines.host.emulation.turns import GLANCE_S, Turns
+from icestake.engines.host.emulation.used_rows import used_rows
 from icestake.engines.host.forkserver.zygote import Nursery
 from icestake.engines.host.health import Usage
 from icestake.engines.host.pace import STALE_ROUNDS
@@ -120,6 +121,7 @@ class EmulatorProcess:
 
     def caught_up(self) -> None:
         """All the readings of earlier lives have been sent to the stakes, which take them by their next wakes."""
+        self.world.mark_used(used_rows(self._share, self._step_s))
         self.world.release_rows(self._step_s + 2 * self._round_s)
 
     def practise(self, until_s: float) -> None:
