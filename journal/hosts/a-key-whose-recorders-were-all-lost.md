@@ -7,7 +7,7 @@ Entry: K113
 **Cause.** A home voted again once it had every host's keys, however many disks had gone.
 
 **Fix.** A home that has lost its votes abstains on unknown keys while most homes of the key have lost theirs too. `icestake unblock` is the operator's word that ends this.
-An empty disk is also what a late first launch has. So each host keeps a list of the partners that it has ever seen fit to vote, and a disk counts as lost only if some list has its host.
+An empty disk is also what a late first launch has. So each host keeps a list of the partners that it has ever seen fit to vote, and a disk counts as lost only if some list has its host. A retired host leaves the lists; at first it did not, and giving its place away with a dead host's stopped all keys.
 
 | option | outcome |
 |---|---|

@@ -159,6 +159,12 @@ def start_empty(hosts, *indices):
         hosts.start(index)
 
 
+def unblock(hosts):
+    """The lost disks had the only record of a key."""
+    answer(hosts.runs[0], "s0")
+    client.unblock(hosts.runs[0])
+
+
 def confirm_on_each(hosts, key, indices):
     for index in indices:
         answer(hosts.runs[index], f"s{2 * index}")
@@ -176,6 +182,7 @@ def test_a_clean_stop_does_not_hide_two_machines_that_ran_and_were_lost_after_it
         confirm_on_each(hosts, "lost", [0])
         start_empty(hosts, 0, 1)
         hosts.start(2)
+        unblock(hosts)
         confirm_on_each(hosts, "last", range(3))
     assert "hosts 0, 1 fell silent together" in "".join(gather(hosts.runs).doubts)
 
@@ -195,6 +202,7 @@ def test_a_host_that_is_lost_with_both_its_keepers_is_missed(tmp_path, has_backu
             eventually(lambda: all(heard_s(hosts.runs[1::2], host) > copied_s + 60 for host in (0, 2, 4)))
         else:
             start_empty(hosts, 0, 2, 4)
+            unblock(hosts)
             confirm_on_each(hosts, "last", (0, 2, 4))
     for data in hosts.data[1::2]:  # on a busy machine, these may have stood in for a keeper
         for path in data.glob("*/mirror/[024]-*") if has_backups else ():

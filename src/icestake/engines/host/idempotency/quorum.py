@@ -219,6 +219,7 @@ class Keys:
         self._recall = self._new_recall(self._network)
 
     def _new_recall(self, network: Network) -> Recall:
+        self._votes.voters -= network.retired  # their keys get other homes, so a machine in their place has lost none
         machines = (hosts for copyset in self._copysets for hosts in copyset if self._index not in hosts)
         return Recall(network, self, {host for hosts in machines for host in hosts}, self._clock)
 
