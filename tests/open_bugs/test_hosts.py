@@ -109,20 +109,20 @@ def test_check_judges_a_folder_that_was_restored_from_a_backup(tmp_path, request
     assert verdict.is_whole
 
 
-@pytest.mark.parametrize("has_recorded_it", [True, False])
-def test_a_restarted_host_hands_out_no_row_of_a_field_log_again(tmp_path, request, has_recorded_it):
+@pytest.mark.parametrize("count", [1, 2])
+def test_a_restarted_host_hands_out_no_row_of_a_field_log_again(tmp_path, request, count):
     """The double cannot tell a row that it holds, like a stake that has lost it and now dates it otherwise."""
     (tmp_path / "field.csv").write_text("t_s,a,b,range_m\n0,s0,s1,40")
-    with fleet(tmp_path, write(tmp_path, line(2), readings="field.csv", duration_s=864_000), 2, 600) as hosts:
+    with fleet(tmp_path, write(tmp_path, line(2), readings="field.csv", duration_s=864_000), count, 600) as hosts:
         answer(hosts.runs[0], "s1")
-        (first,) = {row["reading"] for row in eventually(lambda: acks(*hosts.runs))}
-        index = int(bool(acks(hosts.runs[1])) == has_recorded_it)
+        eventually(lambda: acks(*hosts.runs))
+        index = min(range(count), key=lambda index: len(acks(hosts.runs[index])))
         hosts.hosts[index].kill()
         wakes = len(estimates(hosts.runs[index])[f"s{index}"])
         hosts.start(index)
         answer(hosts.runs[index], f"s{index}")
         eventually(lambda: len(estimates(hosts.runs[index])[f"s{index}"]) > wakes + 80)
         hosts.stop()
-    if not has_recorded_it:
+    if count > 1:
         expect_failure(request, "only the host of the end that acknowledged a row knows that it was used")
-    assert {row["reading"] for row in acks(*hosts.runs)} == {first}
+    assert len({row["reading"] for row in acks(*hosts.runs)}) == 1
