@@ -64,7 +64,11 @@ Calm surveys of 48 on batteries showed as much as before (2,003 and 2,022, three
 
 After ten rounds, 70 to 82 cells were then clear in three fresh surveys. Five had had 46 to 63 before any of this.
 
-**Links that failed in a storm** were doubted as soon as their far ends were heard again. In two runs of `demo`, spot checks doubted ground 104 and 36 times just after its storm. Such a link must now fail three more times.
+**Links that failed in a storm** were doubted as soon as their far ends were heard again. Such a link must now fail three more times.
+
+**The demo's share**, which fell from 0.31 to 0.23 since 0.9.0, is only partly traced. I guessed at those links, but they were 8 of 57 doubts (seed 73). Islands cost next to nothing.
+Without the search for stakes that have lost their places, it rose from 0.243 to 0.277 and from 0.223 to 0.251 (seeds 72 and 73). That search finds moved stakes, so it stays.
+Seed 71 now gives 0.04. Its survey starts slowly and has 72% usable in round 70, and stakes that lose their places raise an alert in the next edition too. Why they do is not traced.
 
 **A new stake cannot pass `check` on a small map** (ice-6). In the test it is planted at round 100.00 and first sends at 100.91. The two unsafe rows are the handheld's at 99.94 and 100.94, before that frame has arrived.
 Until then the handheld hears just what it would without the stake. Its next row shows nothing.

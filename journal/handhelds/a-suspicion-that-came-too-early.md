@@ -45,6 +45,7 @@ An outage may begin before either end suspects, so any stake that hears both wor
 In six of eight fresh surveys (seeds 61010 to 61017, slips of 4 to 15), 3 to 198 m of the crack were clear at the first alarm, and in two for 40 minutes more.
 In both, links at the edge had changed by 1.2 to 1.7 m. Their inner ends suspected them, and their outer ends had only four links.
 
-A stake now bars a link that has slipped by over 1 m if the far end suspects it, and tells of a new alarm in the next round. Where links have changed by less, the crack can still pass its bar.
+A stake now bars a link that has slipped by over 1 m if the far end suspects it, and tells of a new alarm in the next round. On the same seeds, three then had 37 to 82 m clear at the first alarm, and one half an hour later.
+Where links have changed by less, the crack can still pass its bar.
 
 **Tests.** `slips_fifteen_times`, `tests/stake/hazard_map/test_suspicions.py`, and the last of `test_both_ends.py`.
