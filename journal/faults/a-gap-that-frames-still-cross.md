@@ -19,13 +19,15 @@ Entry: new
 | up to 7 had false twin lobes for good | No pose comes from the patch of a severed peer, or of an unranged one that is no longer heard. I first blamed stale range lists, but none was in use. |
 | 4% stayed closed after a plain restart | A peer's list is kept until its severed link has failed three times. |
 | a stake on the near bank lost its patch | An absent stake that never could be ranged is not a missing link. |
+| after a local ranging outage 0.85 was usable, not 0.96, and campaign seed 100001 missed `recovery` | Only a stake that knows frames to outreach ranging severs. |
 
 **Not kept.** Only unlisting old links after a restart, and severing them after three failures, reopened as fast as before. But 3 of 16 runs took the old place again.
 
-**Cost.** Where frames outreach ranging, ground reopens about five rounds later after a restart. Ground beside a local ranging outage closes for longer: 0.85 was usable 15 rounds after one, against 0.96.
+**Cost.** Where frames outreach ranging, ground reopens about five rounds later after a restart.
 A far bank with no place leaves a handheld less ground on the near one: 8,600 m² in `test_a_gap_that_ends_all_ranging...`. It had 24,800 while all 24 stakes of that bank were usable and 65 m off. Its bound of 10,000 is now an expected failure.
 The scoreboard was not run.
 
 **Left.** After a wipe of half the stakes, six were outside their regions for a round or two on one seed. That was not traced.
+If the data sheet overstates ranging's reach, a block without receivers takes 30 to 40 rounds to close.
 
 **Tests.** `test_severed_links.py`.

@@ -7,7 +7,6 @@ import pytest
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
 from icestake.stake.integrity.move_warnings import WARNING_HOPS
-from icestake.stake.integrity.severed_links import SeveredLinks
 from icestake.stake.ports import address
 from icestake.stake.radio import wire
 from icestake.stake.radio.neighbours import tag_of
@@ -176,8 +175,7 @@ def test_a_partition_with_gps_of_its_own_keeps_its_places():
     assert all(reach_m(net.run(1).estimate("1,3")) < 50.0 for _ in range(40))
 
 
-def test_a_link_that_no_range_has_checked_since_a_restart_leaves_the_list_if_its_peer_falls_silent(monkeypatch):
-    monkeypatch.setattr(SeveredLinks, "review", lambda _: None)  # or its failed rangings would take it out first
+def test_a_link_that_no_range_has_checked_since_a_restart_leaves_the_list_if_its_peer_falls_silent():
     net, gone = settled(), {"2,3", "3,2"}
     ranges_m = net._range_m
     net._range_m = lambda a, b: None if MOVED in (a, b) and {a, b} & gone else ranges_m(a, b)

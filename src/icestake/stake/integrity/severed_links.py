@@ -2,6 +2,7 @@
 
 No range shows such a move, and no peer falls silent. So the old ranges would go on joining the banks, and give the far
 one its old place. A severed link carries no position and no news of anchors, and its peer votes as a silent one.
+Where frames carry no further than ranging, such failures are an outage, and sever nothing.
 """
 
 import contextlib
@@ -45,7 +46,7 @@ class SeveredLinks:
                 neighbours.sever(peer, peer.link)
         since_s = neighbours.heard_s - DEAF_SHARE * neighbours.absent_s
         failing = [peer for peer in peers.values() if peer.tries >= VAIN_TRIES and peer.link and peer.heard_s > since_s]
-        if failing and self._is_given_up(failing):
+        if failing and neighbours.rangeability.is_doubted and self._is_given_up(failing):
             for peer in failing:
                 if peer.link and peer.heard_s > peer.asked_s and not peer.is_severed:
                     neighbours.sever(peer, peer.link)
