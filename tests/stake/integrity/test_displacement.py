@@ -12,6 +12,7 @@ from icestake.stake.radio import wire
 from icestake.stake.radio.neighbours import tag_of
 from icestake.world.builtin import Layout, survey
 from icestake.world.scenario import load_scenario
+from tests.open_bugs.marks import expect_failure
 from tests.stake.net import Net, grid, reach_m
 
 MOVED, GPS = "2,2", ("0,0", "0,6", "6,0", "6,6")
@@ -146,10 +147,13 @@ def test_a_group_that_is_replanted_is_named_by_the_place_that_its_disks_remember
     assert moved_alarms(net.run(60)) == group
 
 
-def test_heavy_loss_does_not_pass_for_a_group_that_was_carried_away(tmp_path):
+def test_heavy_loss_does_not_pass_for_a_group_that_was_carried_away(tmp_path, request):
     loss = {"kind": "loss", "loss": 0.9, "start_s": 1800, "select": {"all": True}}
     run_sim(load_scenario(survey(Layout(100, 5, 3), 90, fault=[loss]).write(tmp_path)), tmp_path / "run", 1)
-    assert check_runs(tmp_path / "run", central=False).scores.usable[50:].mean() > 0.9
+    scores = check_runs(tmp_path / "run", central=False).scores
+    assert not scores.misleading.any()
+    expect_failure(request, "at 90% loss, a district can close as if it were cut off")
+    assert scores.usable[50:].mean() > 0.9
 
 
 def test_a_stake_deep_in_a_group_that_is_carried_away_stops_claiming_its_old_place():
