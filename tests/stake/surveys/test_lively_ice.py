@@ -117,9 +117,8 @@ def test_slow_ice_stays_open_though_the_bound_lets_it_move_far_in_a_round(tmp_pa
     assert judged(tmp_path, plot, rounds=40).usable[15:].mean() > 0.9
 
 
-def test_a_valley_with_receivers_on_its_ice_stays_open_with_hourly_rounds(tmp_path, request):
+def test_a_valley_with_receivers_on_its_ice_stays_open_with_hourly_rounds(tmp_path):
     plot = Plot(8, 7, lambda z: 2.5 * np.maximum(1 - (z.imag / 150) ** 2, 0), round_s=3600, receivers=6)
     usable = judged(tmp_path, plot, rounds=60).usable[-1].mean()
     assert usable > 0.8
-    expect_failure(request, "the allowance for shear closes 3 to 8 of 56")
     assert usable > 0.9
