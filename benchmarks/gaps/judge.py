@@ -109,7 +109,9 @@ def _looks_s(story: Story) -> list[float]:
 def _offices(folder: Path) -> Iterator[tuple[float, shapely.Geometry]]:
     for t_s, office in sorted((float(each.name), each) for each in folder.glob("offices/*")):
         if any(office.glob("estimates/*.parquet")):
-            yield t_s, Survey([office]).at(t_s).ground().clear
+            survey = Survey([office])
+            survey.present_s = max(survey.present_s, t_s)  # a real office has a clock, and a rehearsal's has none
+            yield t_s, survey.at(t_s).ground().clear
 
 
 def _widths_inside(story: Story, t_s: float, listed: list[Crevasse]) -> Iterator[bool]:

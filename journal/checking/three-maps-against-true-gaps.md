@@ -7,6 +7,7 @@ Real stakes run for ten hours or six days, with a gateway and a handheld. Season
 
 A survey fails if ground that a route may use holds any of a gap that was 1 m wide when its news was due. For a sudden gap that is 30 rounds on the central map, a lease more at the office, and 60 rounds on a handheld.
 A slow one has a day, or two in a staged season, and on a handheld two hours more than a sudden one. An outage starts the count again.
+The office is given a clock, as a real one has. Without that, seed 1000's map stayed as it was when its only gateway died.
 
 ## Results
 

@@ -4,6 +4,8 @@ Entry: new
 
 It narrows K5: even shear no longer hides a gap, but rough flow can, in an outage too.
 
+The line and the thresholds below were [changed later](the-best-line-was-not-the-gap.md), and that file has today's cost.
+
 **Found by** the project's own benchmarks, and an independent reader (a model).
 
 **Cause.** Ground closed on a step, or on a rate that a search was sure of. Over an outage a link was allowed three quarters of the shear round it, which hid 6 m. A field of crevasses under 2 cm a day was never closed, however wide it got.

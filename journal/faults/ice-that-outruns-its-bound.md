@@ -44,6 +44,6 @@ In 1,500 draws of six receivers' errors, four votes came at hour 6 in 97% at 14 
 
 **Open.** A storm that begins before the fixes have shown the speed still leaves stakes outside their regions. Growing by the highest speed that the fixes leave open would hold them.
 But after one hour that is about 25 m a day, so it would close every sound survey's early storms. I did not build it.
-Ranging intervals, bars and a restarted stake's circle still go by the stated bound.
+Ranging intervals and a restarted stake's circle still go by the stated bound.
 
 **Tests.** `tests/stake/gnss/test_speedometer.py`, and the expected failure `before_the_fixes_have_shown`.

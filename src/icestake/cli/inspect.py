@@ -69,6 +69,7 @@ def _record(runs: tuple[Path, ...], area: Path, note: str, span_s: float, at: st
     from icestake.field.gis.avoid import read_polygons
     from icestake.field.survey import time_text
     from icestake.field.zones.inspections import record_inspection
+    from icestake.times import survey_s
 
     if not note.strip():
         raise UserError("--note is empty; say who looked, and what they found")
@@ -78,7 +79,7 @@ def _record(runs: tuple[Path, ...], area: Path, note: str, span_s: float, at: st
         raise UserError("--for must be longer than no time")
     survey = (run := open_run(runs)).survey
     sound = read_polygons(area, survey.crs, survey.box)
-    t_s = run.seconds(at)
+    t_s = survey_s(at, survey.start, survey.sure_s)
     if t_s > survey.present_s:
         raise UserError(f"--at is in the future: the run has reached {time_text(survey.present_s)}")
     with progress(survey, 2) as step:

@@ -1,5 +1,6 @@
 """Whether a record still keeps up with the present, which hosts and a real survey's office take from the wall clock."""
 
+import math
 from pathlib import Path
 
 from icestake.field.zones.vouched import SILENT_ROUNDS
@@ -28,6 +29,16 @@ def present_s(run: Run, folder: Path, now_s: float, latest_s: float) -> float:
     reached_s = max(latest_s, run.rounds * run.round_s)  # rounds go on though every stake has stopped
     clock_s = _clock_s(run, folder, now_s, reached_s, _grace_s(run))
     return reached_s if clock_s is None else run.rounds_begun(clock_s) * run.round_s
+
+
+def sure_s(run: Run, folder: Path, now_s: float, present_s: float) -> float:
+    """The latest time that has surely come. The present is the end of a round, which may be an hour ahead."""
+    clock_s = _clock_s(run, folder, now_s, -math.inf, 0.0)
+    if clock_s is None and run.complete:
+        return present_s
+    return min(
+        present_s, max(each or 0.0 for each in (clock_s, *map(run.record.newest_s, ("estimates", "acks", "alarms"))))
+    )
 
 
 def _grace_s(run: Run) -> float:

@@ -29,7 +29,7 @@ from icestake.field.links.stepped import Suspects, stepped_links
 from icestake.field.past import Past
 from icestake.field.places import TIGHT_M, longest_axis_m
 from icestake.field.plan.terrain import Terrain, read_terrain
-from icestake.field.present import behind_s, is_abandoned, present_s
+from icestake.field.present import behind_s, is_abandoned, present_s, sure_s
 from icestake.field.speed_bound import with_raised_bound
 from icestake.field.zones.bars import Bar, Lifts, bars_over, link_bars, pockets
 from icestake.field.zones.broken_links import (
@@ -122,6 +122,7 @@ class Survey:
         self.beat_s = lease_s(self.round_s) / SILENT_ROUNDS if self.news else self.round_s  # silence counts in these
         self.behind_s = behind_s(run, runs[0], now_s)
         self.present_s = present_s(run, runs[0], now_s, self.latest_s)
+        self.sure_s = sure_s(run, runs[0], now_s, self.present_s)
 
     @cached_property
     def sheet(self) -> DataSheet:

@@ -73,3 +73,17 @@ def test_a_sudden_gap_of_3_m_keeps_its_width_though_its_links_were_read_in_a_bur
     for minute in (200, 300, 350):
         (found,) = inventory.at(60 * minute, with_history=False)
         assert found.opening_m.low < 3 < found.opening_m.high and abs(found.opening_m.value - 3) < 0.5
+
+
+def widths_in_a_field(apart_m):
+    """Of four gaps of 1.2 m."""
+
+    def track(t_s):
+        return XY + np.outer(0.03 * t_s / DAY_S * np.clip((XY[:, 0] - 112) // apart_m, 0, 4), (1, 0))
+
+    return [each.opening_m for seed in (1, 2) for each in listing(track, (40,), seed)[0]]
+
+
+def test_an_interval_holds_the_width_of_a_gap_that_has_others_beside_it():
+    widths = widths_in_a_field(60)
+    assert widths and all(low <= 1.2 <= high < 3 for _, low, high in widths)

@@ -255,3 +255,12 @@ def test_a_crevasse_whose_strip_only_just_holds_its_links_takes_away_none_of_the
     (found,), links, xy = moment.listed, moment.survey.links, moment.places
     ends = np.stack([links.a, links.b], axis=1)[(XY[links.a, 0] > 247) != (XY[links.b, 0] > 247)]
     assert not clear_m(moment.ground([found._replace(hazard=shapely.multilinestrings(xy[ends]).buffer(3))]), GAP)
+
+
+def test_a_stated_noise_that_the_readings_do_not_show_hides_no_step():
+    times_s = np.arange(1, 12, 2) * HOUR_S
+    links = staged.readings(
+        moving(XY[:, 0] > 247, lambda t_s: 2 * EAST * (t_s > 6 * HOUR_S)), times_s, np.random.default_rng(1)
+    )
+    sheet = DataSheet(ranging=replace(DataSheet().ranging, sigma_m=0.8))
+    assert len(stepped_links(links, np.inf, 0.2, sheet, lambda stakes, _: stakes < 0, XY).link) > 10

@@ -279,3 +279,12 @@ def test_it_does_not_clear_a_stake_that_was_only_overdue_at_the_office_and_was_l
     for hour, is_barred in ((4.7, True), (6.9, False)):
         record_inspection([office], hour * HOUR_S, 9 * HOUR_S, NOTE, ground)
         assert ("s6" in [each.name for each in Survey([office]).at(7 * HOUR_S).ground().hazards]) == is_barred
+
+
+def test_now_is_not_the_end_of_a_round_that_is_still_running(tmp_path):
+    """Rounds take two hours, and the record has reached hour 13. A gap may yet open in that round."""
+    run = gap_run(tmp_path)
+    for path in [*(run / "acks").iterdir(), *(run / "estimates" / f"staged-{n}.parquet" for n in range(7, 12))]:
+        path.unlink()
+    inspect(run)
+    assert [each.t_s for each in Survey([run]).inspections] == [13 * HOUR_S]

@@ -3,8 +3,11 @@
 import numpy as np
 import pytest
 import shapely
+from scipy.interpolate import RegularGridInterpolator
 
 from benchmarks import staged
+from benchmarks.gaps.draw import TEMPOS, Story
+from benchmarks.gaps.judge import play
 from icestake.field.survey import Survey
 from icestake.field.zones.inspections import record_inspection
 from icestake.stake.ports import DAY_S
@@ -73,3 +76,27 @@ def test_a_slow_gaps_bar_ends_only_if_it_is_seen_to_shut(tmp_path, fate):
 
     run = write(tmp_path, track, 1200, 8, runs=lambda hour: not ("off" in fate and 900 < hour < 1090))
     assert round(clear_m(*grounds(run, 1200), GAP + 25 * EAST)) == 340 * (fate == "shuts")
+
+
+@pytest.mark.parametrize("seed", [0, 3])
+def test_a_gap_of_a_metre_that_took_a_season_in_rough_flow_is_barred(tmp_path, seed):
+    """Velocities are drawn on a 100 m grid, and vary by 2 cm a day from cell to cell."""
+    xy = staged.grid(12, 12, rng := np.random.default_rng(seed))
+    cells = RegularGridInterpolator([np.arange(-100, 700, 100)] * 2, rng.normal(0, 0.02, (8, 8, 2)), "cubic")
+    flow = staged.Flow(xy, 0, 0.0105, length_m=150, velocity=cells(xy))
+    clear = Survey([write(tmp_path, lambda hour: flow(hour * HOUR_S), 2400, 12)]).at().ground().clear
+    assert clear.area
+    assert not clear.intersects(flow.line_at(2400 * HOUR_S).centroid)
+
+
+def test_no_part_of_a_slow_gap_between_two_listed_ones_is_clear(tmp_path):
+    play(story := Story(431, TEMPOS["season"]), tmp_path)
+    ground = Survey([tmp_path / "run"]).at().ground()
+    assert not sum(ground.clear.intersection(gap.line(ground.t_s, ground.t_s)).length for gap in story.gaps)
+
+
+@pytest.mark.parametrize(("jitter", "is_clear"), [(0.35, True), (0.02, False)], ids=["scattered", "in rows"])
+def test_ice_that_stretches_smoothly_stays_clear_unless_gaps_could_lie_between_rows(tmp_path, jitter, is_clear):
+    xy = staged.grid(10, 9, np.random.default_rng(8), jitter)
+    early, late = grounds(write(tmp_path, lambda hour: xy * (1 + 0.025 * hour / 1920, 1), 1920, 4), 480, 1920)
+    assert late.clear.area > 0.9 * early.clear.area if is_clear else late.clear.area < 0.1 * early.clear.area

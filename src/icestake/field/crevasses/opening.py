@@ -8,6 +8,7 @@ import numpy as np
 import shapely
 
 from icestake.field.crevasses.jerks import Jerk, without_jerks
+from icestake.field.crevasses.neighbours import whole_parting
 from icestake.field.crevasses.opening_rate import Gape, links_on, measure
 from icestake.field.crevasses.parts import Parts
 from icestake.field.links.rates import Ranging, gains_since
@@ -19,6 +20,8 @@ _SHAPE_ERROR = 0.15  # the gap is not quite the ellipse that is fitted
 # A faint sighting has stakes on the wrong bank, which can only hide a share of the opening.
 # See journal/crevasses/young-crevasses.md.
 _STRENGTHS, _HIDDEN_SHARES = (1.0, 3.0), (0.5, 0.0)
+_GRAINY = 4.0  # banks with less grain have no other gaps
+_MOST_MORE = 2.0  # times what is measured: the most that gaps beside it are taken to hide
 _LEVEL_S = 3 * DAY_S  # a link's length at a time comes from a line through its readings this near
 _DIRECTION_ERROR = 0.03  # of links, from their ends' published places; it turns shear into a change of length
 _RATE_S, _CHANGE_SIGMAS = 10 * DAY_S, 2.5
@@ -104,7 +107,9 @@ def _says_nothing(gape: Gape, any_sigma: float) -> bool:
 
 
 def _added(one: Gape, other: Gape) -> Gape:
-    return Gape(one.opening + other.opening, *np.hypot(one[1:], other[1:]).tolist())
+    sigma, rough, slip = np.hypot(one[1:4], other[1:4]).tolist()
+    opening, widest = one.opening + other.opening, max(one.opening, 0) + max(other.opening, 0)
+    return Gape(opening, sigma, rough, slip, more=(one.more + other.more) * opening / widest if opening > 0 else 0.0)
 
 
 def _baseline_s(first_s: np.ndarray, gap_s: float) -> float:
@@ -209,7 +214,9 @@ class Gauge:
 
     def _interval(self, gape: Gape) -> Interval:
         value, low, high = Interval.around(gape)
-        return Interval(value, low + self._hidden * min(value, 0), high + self._hidden * max(value, 0))
+        return Interval(
+            value, low + self._hidden * min(value, 0), high + max(self._hidden * value, (1 + _SHAPE_ERROR) * gape.more)
+        )
 
     def _rate(self, span_s: float) -> Gape | None:
         """Holes that were left days ago say nothing of now, though their longer lines would outweigh the new."""
@@ -228,9 +235,12 @@ class Gauge:
 
     def _measured(self, xy: np.ndarray, change: np.ndarray, variance: np.ndarray) -> Gape:
         sigma = np.sqrt(variance + _DIRECTION_ERROR**2 * np.nanmean(change**2))
-        return measure(
-            self._banks, links_on(self._banks, xy, self._links.a, self._links.b, change, sigma), self._others
-        )
+        links = links_on(self._banks, xy, self._links.a, self._links.b, change, sigma)
+        gape = measure(self._banks, links, self._others)
+        if gape.grain < _GRAINY:
+            return gape
+        more = min(whole_parting(self._banks, links) - gape.opening, _MOST_MORE * gape.opening)
+        return gape._replace(more=max(more, 0.0))
 
     def _change(self, from_s: float, to_s: float) -> Gape:
         """In two legs, if shear or new holes have meanwhile replaced the links across it.

@@ -19,6 +19,7 @@ from scipy.spatial.distance import cdist
 # Lengths, in long links:
 _BAND = 2.0  # to each side of the line
 _ROUGH_OVER, _SMOOTH_OVER = (1.15, 4.0), 2.5
+_SMOOTH = slice(1, 3)  # the kernels of the two greater lengths
 _TIPS = (0.4, 1.2, 1e4)  # how far the crack may run on past the line
 _UNSURE = 0.3  # a stake this near the line may be on either bank
 _ASIDE = 0.3  # the standard error of one end of a line against the other: each may lie anywhere between two stakes
@@ -82,6 +83,8 @@ class Gape(NamedTuple):
     sigma: float
     rough: float  # the part of sigma that is due to rough flow
     slip: float = 0.0
+    grain: float = 0.0  # in noise variances: by how much a smooth flow fits its banks worse than a rough one
+    more: float = 0.0  # that it may have besides, if the stretching round it is other gaps
 
     def askew(self, length: float) -> "Gape":
         """Allowing for the angle of a line of this `length` in long links: a wrong one takes slip for opening."""
@@ -157,7 +160,8 @@ class Flow:
         best = int(misfits.argmin())
         variance, least = abs(spread[best, 0, 0]), abs(spread[0, 0, 0])
         opening, slip = jumps[best].tolist()
-        return misfits[best], Gape(opening, variance**0.5, max(variance - least, 0) ** 0.5, slip), best
+        grain = misfits.reshape(-1, len(self.variances))[_SMOOTH].min() - misfits[best] if only is None else 0.0
+        return misfits[best], Gape(opening, variance**0.5, max(variance - least, 0) ** 0.5, slip, grain), best
 
 
 @lru_cache(2)
@@ -338,10 +342,10 @@ def measure(banks: Banks, links: Links, others: Sequence[shapely.LineString]) ->
     best, unsure = int(np.argmin(misfits)), np.array(banks.unsure, int)
     if len(unsure := unsure[np.isin(banks.stakes[unsure], [links.a, links.b])]):
         _, misfits[best], gapes[best] = _sided(flow, shapes[best], np.tile(unsure, 2))
-    weights, (openings, sigmas, roughs, slips) = np.exp((min(misfits) - np.array(misfits)) / 2), np.array(gapes).T
+    weights, (openings, sigmas, roughs, slips, *_) = np.exp((min(misfits) - np.array(misfits)) / 2), np.array(gapes).T
     opening, rough, slip = np.average([openings, roughs, slips], 1, weights).tolist()
     sigma = float(np.average(sigmas**2 + (openings - opening) ** 2, 0, weights)) ** 0.5
-    return Gape(opening, sigma, rough, slip).askew(banks.line.length / banks.scale_m)
+    return Gape(opening, sigma, rough, slip, gapes[best].grain).askew(banks.line.length / banks.scale_m)
 
 
 def _opening(line: shapely.LineString, xy: np.ndarray, scale_m: float, tip: float) -> tuple[np.ndarray, np.ndarray]:

@@ -10,6 +10,10 @@ _NORMALS = np.exp(1j * np.pi * np.arange(18) / 18)
 _POWERS = [(x, degree - x) for degree in (1, 2, 3) for x in range(degree + 1)]  # of the flow's terms in x and y
 _LINKS_A_TERM = 2.5  # fewer links get a flow of a lower degree
 _FEWEST_ACROSS = 3
+_HARMLESS_M = 0.3  # the line that is sought is the one whose banks have most surely parted by more
+_TURN = 0.05  # of the links' growth: what the errors of their directions make of a smooth flow
+_MOST_TURNED_M = 0.15  # of a jump's error is put down to that. More would excuse a gap of a metre
+_PERIODS = np.geomspace(0.5, 1.6, 16, dtype=np.float32)  # in spacings: between the gaps of the fields that are tried
 
 
 class Windows(NamedTuple):
@@ -24,11 +28,12 @@ class Windows(NamedTuple):
 class Fits(NamedTuple):
     """For each window. Each error is from what its fit leaves unexplained, and no less than the weights say."""
 
-    jump_m: np.ndarray  # by which the banks of the line that explains most have parted, beyond the flow
+    jump_m: np.ndarray  # by which the banks of its line have parted, beyond the flow
     jump_error_m: np.ndarray
     is_across: np.ndarray  # that line, for each link
     strain_m: np.ndarray  # of an even flow, in a spacing: along x, along y, and twice the shear
     strain_error_m: np.ndarray  # of the first two together
+    grain: np.ndarray  # in noise variances: what the flow alone leaves unexplained, beyond the noise
 
 
 def fit_windows(windows: Windows) -> Fits:
@@ -45,14 +50,28 @@ def fit_windows(windows: Windows) -> Fits:
     basis, data = flow @ root.mT, growth_m * weight
     left = data - (basis @ (parts := basis.mT @ data[..., None]))[..., 0]
 
-    lines, is_across = np.zeros((len(a), 3)), np.zeros(a.shape, bool)
+    lines, is_across = np.zeros((len(a), 4)), np.zeros(a.shape, bool)
     _best_lines(a, b, unit, basis, left, _NORMALS, lines, is_across)
-    gain, jump_m, variance = lines.T
-    misfit = ((left**2).sum(axis=1) - gain) / np.maximum(count - is_used.sum(axis=1) - 2, 1)
+    (gain, jump_m, variance, _), unexplained, spare = lines.T, (left**2).sum(axis=1), count - is_used.sum(axis=1)
+    misfit = np.maximum((unexplained - gain) / np.maximum(spare - 2, 1), 1)
+    turned = np.minimum(variance * (1 + _TURN**2 * (data**2).sum(axis=1) / count), _MOST_TURNED_M**2)
+    jump_error_m = np.sqrt(np.maximum(variance * misfit, turned))
     even, unevenness = root[:, :3, :3], ((data**2).sum(axis=1) - (parts[:, :3, 0] ** 2).sum(axis=1)) / (count - 3)
     strain_error_m = np.linalg.norm(even[..., 0] + even[..., 1], axis=1) * np.sqrt(np.maximum(unevenness, 1))
     strain_m = (even.mT @ parts[:, :3])[..., 0]
-    return Fits(jump_m, np.sqrt(variance * np.maximum(misfit, 1)), is_across, strain_m, strain_error_m)
+    return Fits(jump_m, jump_error_m, is_across, strain_m, strain_error_m, unexplained - spare)
+
+
+def least_grain(windows: Windows) -> np.ndarray:
+    """That any field of gaps of a metre would leave. A link crosses a whole number of them, which no smooth flow gives.
+
+    It is small where stakes stand in rows, since one gap may then lie in each lane.
+    """
+    span = (windows.b - windows.a)[:, None]
+    ahead = (span * _NORMALS.conj()[:, None]).real.astype(np.float32)
+    effect = (ahead * windows.weight[:, None] / np.abs(span)).astype(np.float32)
+    crossed = (ahead / period for period in _PERIODS)
+    return np.min([((effect * (gaps - gaps.round())) ** 2).sum(axis=2) for gaps in crossed], axis=(0, 2))
 
 
 def _terms(at: np.ndarray) -> np.ndarray:
@@ -109,8 +128,9 @@ def _best_lines(
                 determinant = own_opens * own_slips - own_both**2
                 jump = (own_slips * on_open - own_both * on_slip) / determinant
                 slip = (own_opens * on_slip - own_both * on_open) / determinant
-                if jump * on_open + slip * on_slip > lines[window, 0]:
+                sigmas = (jump - _HARMLESS_M) * np.sqrt(determinant / own_slips)
+                if sigmas > lines[window, 3]:
                     lines[window, 0], lines[window, 1] = jump * on_open + slip * on_slip, jump
-                    lines[window, 2] = own_slips / determinant
+                    lines[window, 2], lines[window, 3] = own_slips / determinant, sigmas
                     for link in range(count):
                         is_across[window, link] = (ahead[count + link] > ahead[end]) != (ahead[link] > ahead[end])

@@ -13,16 +13,19 @@ from scipy.spatial import cKDTree
 from icestake.field.cores import on_cores
 from icestake.field.links.histories import GROWN_M, Histories
 from icestake.field.links.rates import Ranging
-from icestake.field.links.seam_fit import Fits, Windows, fit_windows
+from icestake.field.links.seam_fit import Fits, Windows, fit_windows, least_grain
 from icestake.field.links.stepped import Outran, Suspects
 from icestake.field.links.steps import find_steps
 from icestake.stake.ports import DAY_S
 from icestake.stake.uplink.departures import PAUSE_S, SHEAR, STEP_SIGMAS
 
-_JUMP_M, _JUMP_SIGMAS = 0.6, 7.0  # a short gap of a metre is fitted as no less
+_JUMP_M, _JUMP_SIGMAS = 0.6, 5.5  # a short gap of a metre is fitted as no less
 _ROOM_M = 0.85  # ice that has gained so much in each spacing has room for a field of such gaps
 _FIELD_SIGMAS = 4.5  # asked of that gain; and of a jump where there is half as much, since gaps blur each other
-_AMONG = 0.25  # with seams round this share of a stake's peers, half the gain is part of their field
+_SMOOTH = 0.5  # ice that shows less than this share of a field's grain has only stretched ...
+_PLAIN_GRAIN, _PLAIN_M = 30.0, 0.1  # ... if that grain is so many noise variances, and so much in a link
+_AMONG = 0.25  # with seams round this share of a stake's peers, half the gain is part of their field ...
+_AMONG_SIGMAS = 4.0  # ... and so is a jump of so many errors
 _SHUT_M = 0.5  # links that are on average so near their old lengths are back
 _AROUND, _FEWEST_AROUND = 64, 12  # links in a window
 _CORE, _REACH = 0.75, 4.0  # in spacings: a window bars links whose middles are so near, and is fitted to none further
@@ -62,7 +65,7 @@ class _Levels(NamedTuple):
 
 class _Look(NamedTuple):
     sure: Seams
-    faint: Seams  # where the ice has gained half the room
+    faint: Seams  # where the ice has gained half the room, or the jump is less sure
     settled: np.ndarray
 
 
@@ -151,9 +154,18 @@ class SeamSearch:
         fits, away = fit_windows(windows), np.where(is_used, away, np.inf)[own]
         spread_m = _spread_m(fits, spacing_m[own, 0])
         least_m = np.where(spread_m > _ROOM_M / 2, _FIELD_SIGMAS, _JUMP_SIGMAS) * fits.jump_error_m
-        is_barred = (fits.jump_m > np.maximum(_JUMP_M, least_m))[:, None] & fits.is_across & (away <= _CORE)
+
+        def parted(sure_m: np.ndarray) -> np.ndarray:
+            """A line that is drawn a little aside also crosses links that have not changed at all."""
+            is_across = fits.is_across & (away <= _CORE) & (np.abs(grown_m[own]) > _JUMP_M / 2)
+            return (fits.jump_m > np.maximum(_JUMP_M, sure_m))[:, None] & is_across
+
+        is_barred, is_faint = parted(least_m), parted(_AMONG_SIGMAS * fits.jump_error_m)
         away[grown_m[own] < _ROOM_M / 2] = np.inf
-        is_barred |= (spread_m > _ROOM_M)[:, None] & (away == away.min(axis=1, keepdims=True, initial=_REACH))
+        is_field = spread_m > _ROOM_M
+        is_field[is_field] = ~_are_smooth(Windows(*(each[is_field] for each in windows)), fits.grain[is_field])
+        is_barred |= is_field[:, None] & (away == away.min(axis=1, keepdims=True, initial=_REACH))
+        is_faint |= (spread_m > _ROOM_M / 2)[:, None] & (away <= 1)
         is_still[own] = is_barred.any(axis=1) | (least_m < _ROOM_M)
 
         def seams(is_across: np.ndarray) -> Seams:
@@ -161,7 +173,7 @@ class SeamSearch:
             link, grown = near[own[window], rank], grown_m[own[window], rank]
             return Seams(stakes[own[window]], links.pairs[link], then.t_s[link], then.range_m[link], grown)
 
-        return _Look(seams(is_barred), seams((spread_m > _ROOM_M / 2)[:, None] & (away <= 1)), stakes[is_still])
+        return _Look(seams(is_barred), seams(is_faint), stakes[is_still])
 
 
 def _spread_m(fits: Fits, spacing_m: np.ndarray) -> np.ndarray:
@@ -170,6 +182,12 @@ def _spread_m(fits: Fits, spacing_m: np.ndarray) -> np.ndarray:
     most, least = (along_x + along_y + sign * np.hypot(along_x - along_y, shear) for sign in (1, -1))
     spread_m = spacing_m * (1 - np.sqrt(np.clip((1 - most) * (1 - np.minimum(least, 0)), 0, 1)))
     return spread_m * (spread_m > _FIELD_SIGMAS * fits.strain_error_m)
+
+
+def _are_smooth(windows: Windows, grain: np.ndarray) -> np.ndarray:
+    least = least_grain(windows)
+    is_plain = least > np.maximum(_PLAIN_GRAIN, _PLAIN_M**2 * (windows.weight**2).sum(axis=1))
+    return is_plain & (grain < _SMOOTH * least)
 
 
 def still_open(seams: Seams, links: Histories, t_s: float, outran: Outran) -> Seams:

@@ -20,6 +20,7 @@ from icestake.stake.uplink.departures import FAINT_SIGMAS, PAUSE_S, SHEAR, STEP_
 _SURGE = 3.0  # times its own rate: how fast a link may change where the ice surges
 _TREND_READINGS, _TREND_SIGMAS = 8, 3.0
 _LEVEL_READINGS = 3
+_MOST_STATED_M = 1 / STEP_SIGMAS  # more noise would hide a metre, so it counts only if the readings show it
 _LONGEST = 1.5  # in radio ranges: any longer reading is wild
 
 Outran = Callable[[np.ndarray, np.ndarray], np.ndarray]  # whether each stake went further than ice can, at each time
@@ -48,7 +49,7 @@ def stepped_links(
     `xy` has a rough place for each stake, or NaN.
     A crew that sets both stakes back to their grid restores the link's length, and leaves the gap open.
     """
-    sigma_m, longest_m = max(sigma_m, sheet.ranging.sigma_m), _LONGEST * sheet.radio.range_m
+    sigma_m, longest_m = max(sigma_m, min(sheet.ranging.sigma_m, _MOST_STATED_M)), _LONGEST * sheet.radio.range_m
     fastest_m_per_s = 2 * sheet.terrain.max_speed_m_per_day / DAY_S
     leaps = np.flatnonzero(np.abs(np.diff(links.range_m)) > FAINT_SIGMAS * sigma_m)
     leaps = leaps[~np.isin(leaps + 1, links.offsets)]
