@@ -4,7 +4,8 @@ import numpy as np
 
 from benchmarks import staged
 from icestake.field.survey import Survey
-from tests.field.crevasses.test_figures import cracked, listing, widths_in_a_field
+from icestake.stake.ports import DAY_S
+from tests.field.crevasses.test_figures import XY, cracked, listing
 from tests.field.support import clear_m, write
 from tests.open_bugs.marks import expect_failure
 
@@ -25,6 +26,9 @@ def test_a_field_of_gaps_is_barred_though_the_ice_between_them_shrinks_as_much(t
 
 
 def test_an_interval_holds_the_width_in_a_field_with_a_gap_in_every_lane(request):
-    assert (widths := widths_in_a_field(45))
+    def track(t_s):
+        return XY + np.outer(0.03 * t_s / DAY_S * np.clip((XY[:, 0] - 112) // 45, 0, 4), (1, 0))
+
+    assert (widths := [each.opening_m for each in listing(track, (40,), 1)[0]])
     expect_failure(request, "the other gaps pass for smooth stretching, which is taken off the width")
     assert all(low <= 1.2 <= high for _, low, high in widths)

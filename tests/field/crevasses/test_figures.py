@@ -4,6 +4,9 @@ import numpy as np
 import pytest
 
 from benchmarks import staged
+from benchmarks.gaps.draw import TEMPOS, Story
+from benchmarks.gaps.judge import play
+from icestake.field.survey import Survey
 from icestake.stake.ports import DAY_S
 
 XY = staged.grid(12, 7, np.random.default_rng(1), 0.2)
@@ -75,15 +78,8 @@ def test_a_sudden_gap_of_3_m_keeps_its_width_though_its_links_were_read_in_a_bur
         assert found.opening_m.low < 3 < found.opening_m.high and abs(found.opening_m.value - 3) < 0.5
 
 
-def widths_in_a_field(apart_m):
-    """Of four gaps of 1.2 m."""
-
-    def track(t_s):
-        return XY + np.outer(0.03 * t_s / DAY_S * np.clip((XY[:, 0] - 112) // apart_m, 0, 4), (1, 0))
-
-    return [each.opening_m for seed in (1, 2) for each in listing(track, (40,), seed)[0]]
-
-
-def test_an_interval_holds_the_width_of_a_gap_that_has_others_beside_it():
-    widths = widths_in_a_field(60)
-    assert widths and all(low <= 1.2 <= high < 3 for _, low, high in widths)
+def test_an_interval_holds_the_width_of_a_gap_that_has_others_beside_it(tmp_path):
+    """Five gaps, 90 m apart."""
+    play(story := Story(405, TEMPOS["season"]), tmp_path)
+    widths = [each.opening_m for each in Survey([tmp_path / "run"]).at().listed]
+    assert widths and all(low <= story.gaps[0].full_m <= high < 3 for _, low, high in widths)
