@@ -168,7 +168,6 @@ def test_a_change_that_only_some_stakes_could_live_with_is_not_signed(fleet, cha
     assert settings(fleet, f"{BOUND}=2.5", "radio.budget_bytes_per_hour=3000", "--collected").exit_code == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all restart together, and check their receivers anew")
 def test_the_restart_at_a_change_closes_the_ground_for_20_rounds_at_most(tmp_path):
     path = survey(tmp_path, fault=[{"kind": "crash", "start_s": 3000, "duration_s": 1, "select": {"all": True}}])
     path.write_text(path.read_text().replace("30000", "6000"))
