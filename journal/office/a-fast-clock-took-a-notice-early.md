@@ -6,8 +6,8 @@ Entry: new
 
 **Cause.** At a boot it has heard no neighbour, so the median of the clocks was its own.
 
-**Fix.** It notes beside its disk that a notice is pending. If the next boot finds that one due, it goes by its neighbours' clocks alone, for as long as it would remember a silent neighbour: four hours.
+**Fix.** It notes beside its disk, and with its spare copy, that a notice is pending. If the next boot finds that one due, it goes by its neighbours' clocks alone, for as long as it would remember a silent neighbour: four hours.
 
-**Cost.** A stake that really was off at the change starts on the old settings, and again once it hears a neighbour. One that loses its data folder and its clock together still takes the notice early.
+**Cost.** A stake that really was off at the change starts on the old settings, and again once it hears a neighbour.
 
 **Test:** `test_a_stake_that_boots_with_its_clock_far_ahead_takes_no_notice_early` in `tests/fleet/test_settings.py`.

@@ -440,3 +440,21 @@ def test_a_stake_that_was_off_at_a_change_still_makes_it(fleet, is_alone):
     clock, late = rebooted(fleet, load, 3 * 86400.0)
     (neighbour := Updates(other, clock, [fleet])).lead_s = 3 * 86400.0
     assert (converse(clock, 241, late) if is_alone else converse(clock, 2, late, neighbour))[0] == {BOUND: 6}
+
+
+def test_a_fast_clock_takes_no_notice_early_though_the_data_folder_is_lost_too(fleet, tmp_path):
+    (load, _), clock = two_stakes(fleet), Clock()
+    Updates(load, clock, [fleet], spare=tmp_path / "etc")
+    for path in list(fleet.glob("S1/S1-*")):
+        path.unlink()
+    clock.t_s = 30 * 86400.0
+    assert converse(clock, 3, Updates(load, clock, spare=tmp_path / "etc")) == [{}]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the office has one data sheet for a whole season")
+def test_the_office_goes_by_a_longer_range_again_once_stakes_do(fleet, monkeypatch):
+    clock = Clock()
+    monkeypatch.setattr("icestake.fleet.settings.Clock", lambda *_: clock)
+    for clock.t_s, changes in (1e5, ["ranging.range_m=70"]), (3e5, ["ranging.range_m=90"]), (5e5, []):
+        settings(fleet, *changes)
+    assert offices(fleet)[-1] == 90

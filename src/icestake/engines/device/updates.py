@@ -62,10 +62,10 @@ class Updates:
         self._handover = Handover(config, clock, self._release)
         self.lead_s = 0.0  # of the survey's time over the clock, once a stake knows it
         self._booted_s, self._in_force_path, self._in_force = clock.timer_s(), self._path.with_suffix(".in-force"), b""
+        self._pending_path, self._pending = self._path.with_suffix(".pending"), b""
         self._restore()
         with suppress(OSError):
             self._in_force = self._in_force_path.read_bytes()
-        self._pending_path, self._pending = self._path.with_suffix(".pending"), b""
         with suppress(OSError):
             self._pending = self._pending_path.read_bytes()
         self._pending_at_boot = self._pending
@@ -197,8 +197,9 @@ class Updates:
     def _keep_spare(self) -> None:
         if not (self._spare and self._trickle.notice.number):
             return
+        marks = (self._in_force_path, self._in_force), (self._pending_path, self._pending)
         try:
-            for path, signed in (self._path, self._trickle.notice.signed), (self._in_force_path, self._in_force):
+            for path, signed in (self._path, self._trickle.notice.signed), *marks:
                 if not (copy := self._spare / path.name).exists() or copy.read_bytes() != signed:
                     make_folder(self._spare)
                     write_whole(copy, signed)
@@ -212,6 +213,7 @@ class Updates:
                 self._trickle.offer(verify((spare / self._path.name).read_bytes(), self._key))
                 make_folder(self._path.parent)
                 self._in_force = (spare / self._in_force_path.name).read_bytes()
+                self._pending = (spare / self._pending_path.name).read_bytes()
 
     def _offer(self, path: Path, signed: bytes) -> None:
         """Raises `ValueError` if the file is neither taken nor merely an old one."""
