@@ -16,6 +16,7 @@ from icestake.engines.device.notice import NONE, sign
 from icestake.engines.device.trickle import Trickle
 from icestake.engines.device.updates import Updates
 from icestake.engines.sim import run_sim
+from icestake.fleet.handheld import HandheldFile
 from icestake.record.check import check_runs
 from icestake.stake.ports import Frame
 from icestake.stake.radio import wire
@@ -422,7 +423,7 @@ def rebooted(fleet, load, ahead_s):
     Updates(load, clock := Clock(), [fleet])
     own = Clock()
     own.timer_s, own.now_s = clock.timer_s, lambda: clock.t_s + ahead_s
-    return clock, Updates(load, own)
+    return clock, Updates(load, own, doubts_clock=True)
 
 
 def test_a_stake_that_boots_with_its_clock_far_ahead_takes_no_notice_early(fleet):
@@ -448,7 +449,7 @@ def test_a_fast_clock_takes_no_notice_early_though_the_data_folder_is_lost_too(f
     for path in list(fleet.glob("S1/S1-*")):
         path.unlink()
     clock.t_s = 30 * 86400.0
-    assert converse(clock, 3, Updates(load, clock, spare=tmp_path / "etc")) == [{}]
+    assert converse(clock, 3, Updates(load, clock, spare=tmp_path / "etc", doubts_clock=True)) == [{}]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the office has one data sheet for a whole season")
@@ -458,3 +459,10 @@ def test_the_office_goes_by_a_longer_range_again_once_stakes_do(fleet, monkeypat
     for clock.t_s, changes in (1e5, ["ranging.range_m=70"]), (3e5, ["ranging.range_m=90"]), (5e5, []):
         settings(fleet, *changes)
     assert offices(fleet)[-1] == 90
+
+
+def test_a_handheld_that_was_off_at_a_change_starts_on_the_new_speed_bound(fleet):
+    settings(fleet, f"{BOUND}=6")
+    load, clock = partial(load_config, fleet / "handheld.toml", model=HandheldFile), Clock()
+    for clock.t_s, bound in (0.0, 3), (3 * 86400.0, 6):
+        assert Updates(load, clock).config.told.sheet.terrain.max_speed_m_per_day == bound

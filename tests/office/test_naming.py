@@ -48,3 +48,13 @@ def test_another_surveys_scenario_gives_an_office_no_name(desk):
     rows = (f"s{n},{425_000 + 40 * n},5100000,2900,1\n" for n in range(4))
     desk.path.with_name("stakes.csv").write_text("id,x,y,z,gps\n" + "".join(rows))
     assert (result := desk.take("new")).exit_code == 2 and "is of the survey" in result.output
+
+
+def test_a_mistyped_name_can_be_corrected_until_a_gateway_has_borne_it_out(desk):
+    name(desk, False)
+    desk.take("old")
+    for code in 1, 2:
+        desk.path.write_text(desk.named.replace('"ours"', '"Ours"'))
+        assert desk.take("old", "new").exit_code == code
+        name(desk, True)
+        assert desk.take("old", "new").exit_code == 0 and desk.held() == values(some(0, 8))

@@ -14,7 +14,7 @@ from icestake.stake.ledger.disk import Changes, Entry
 from icestake.stake.ports import Reading, address
 from icestake.stake.uplink.parcels import Item, pack_items, with_serial
 from icestake.storage.csv_file import write_csv
-from icestake.storage.holdings import held_table
+from icestake.storage.holdings import dump_disks, held_table
 from icestake.storage.lists import as_list
 from tests.office.desk import START, A, B, Desk, contents, parcel, some, values
 from tests.office.surveys import X, icestake, rows_of
@@ -269,3 +269,19 @@ def test_news_of_a_stake_that_is_added_later_leaves_the_same_rows_as_if_it_had_b
     table.write_text("\n".join([*lines, ",".join(added.values())]))
     assert desk.take("west").exit_code == desk.take("west", out="fresh").exit_code == 0
     assert desk.rows()["news"] == desk.rows("fresh")["news"] != []
+
+
+@pytest.mark.parametrize("is_confirmed", [False, True])
+def test_a_hosts_saved_disks_still_know_an_open_submission(desk, is_confirmed):
+    with closing(desk.disk("data")) as disk:
+        disk.commit(Changes(enter=[OFFER._replace(unconfirmed=not is_confirmed)]))
+    dump_disks(desk.root / "run", "host0-0", [disk.path])
+    result = desk.take("run/disks", more=["--of-this-survey", desk.root / "run" / "disks"])
+    assert (result.exit_code == 0) == is_confirmed and desk.held() == values([OFFER.reading] * is_confirmed)
+
+
+def test_an_open_submission_that_is_taken_from_a_damaged_disk_is_named(desk):
+    with closing(desk.disk("data")) as disk:
+        disk.commit(Changes(enter=[OFFER]))
+    disk.path.rename(f"{disk.path}.damaged")
+    assert "'tape' may have been refused" in desk.take("data").output and desk.held() == values([OFFER.reading])

@@ -50,10 +50,12 @@ def read_stake_disk(
     return readings, offers
 
 
-def read_saved_disks(path: Path, scenario: Scenario, belonging: Belonging, problems: list[str]) -> list[Reading]:
-    if readings := read_dump(path, problems):
+def read_saved_disks(
+    path: Path, scenario: Scenario, belonging: Belonging, problems: list[str]
+) -> tuple[list[Reading], list[Reading]]:
+    if any(found := read_dump(path, problems)):
         belonging.refuse_unmarked(path)
-    return readings
+    return found
 
 
 def read_host_log(path: Path, scenario: Scenario, belonging: Belonging, problems: list[str]) -> list[Reading]:

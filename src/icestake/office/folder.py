@@ -33,6 +33,7 @@ from icestake.world.scenario import SCENARIO_FILE, Scenario
 from icestake.world.tables import stakes_csv
 
 _UNNAMED_FILE = "was-unnamed.txt"  # what the survey was called before it had a name
+_NAMED_FILE = "named.txt"  # there once a source has borne out the name that it gained
 _TRUTH = "seed", "fault", "collection", "handheld", "crevasse"  # keys of a scenario that an office cannot know
 
 
@@ -46,7 +47,7 @@ def open_office(out: Path, scenario: Scenario, is_real: bool = False) -> None:
         before = read_run(out) if (out / RUN_FILE).exists() else {}
         if before:
             _refuse_other(out, scenario)
-            if (former_name := load_run_scenario(out).designation) != scenario.designation:
+            if (former_name := load_run_scenario(out).designation) != scenario.designation and not was_unnamed(out):
                 write_whole(out / _UNNAMED_FILE, f"{former_name}\n".encode())
         elif taken := [name for name in (*TABLES, "disks") if (out / name).exists()]:
             raise UserError(f"{out} has {taken[0]}/ but no {RUN_FILE}; put that file back, or choose another --out")
@@ -74,6 +75,13 @@ def was_unnamed(out: Path) -> bool:
     return (out / _UNNAMED_FILE).exists()
 
 
+def settle_name(out: Path, designation: str) -> None:
+    """Until then, a name that the survey gained may be a slip, and can be changed."""
+    if was_unnamed(out) and not (out / _NAMED_FILE).exists():
+        with locked(out):
+            write_whole(out / _NAMED_FILE, f"{designation}\n".encode())
+
+
 @contextmanager
 def adding(out: Path, known: Iterable[Count] = ()) -> Iterator[Tables]:
     """The rows are synced once it is left. The folder is `known` to have had those counts."""
@@ -98,6 +106,8 @@ def _refuse_other(out: Path, scenario: Scenario) -> None:
     if not is_office(out):
         raise UserError(f"{out} holds a simulated run, not an office's record; choose another --out")
     held = load_run_scenario(out)
+    if was_unnamed(out) and not (out / _NAMED_FILE).exists() and held.designation != scenario.designation:
+        held = replace(held, survey=None)
     if gains_a_name(scenario.designation, held.designation):
         raise UserError(
             f'{out} is of the survey {held.designation!r}; put survey = "{held.survey}" in {scenario.name} too, '

@@ -19,7 +19,7 @@ from icestake.office import spool
 from icestake.office.authority import Authority, NotTheOfficeError, note_earlier_release, with_seals
 from icestake.office.belonging import Belonging
 from icestake.office.fetched import read_crew_list, read_host_log, read_saved_disks, read_stake_disk
-from icestake.office.folder import adding, locked, open_office, was_unnamed
+from icestake.office.folder import adding, locked, open_office, settle_name, was_unnamed
 from icestake.office.intake import TABLES, Intake
 from icestake.office.sources import Kind, find_sources
 from icestake.office.tables import Tables, read_part, read_parts
@@ -97,13 +97,14 @@ class _Import:
                 self._read_office(path)
             elif kind == Kind.PARCELS:
                 self._read_parcels(path)
-            elif kind == Kind.DISK:
-                readings, offers = read_stake_disk(path, self._scenario, self._belonging(path), self._problems)
+            elif kind in (Kind.DISK, Kind.DUMP):
+                read_disks = read_stake_disk if kind == Kind.DISK else read_saved_disks
+                readings, offers = read_disks(path, self._scenario, self._belonging(path), self._problems)
                 intake.add_readings(readings)
                 self._offers += [(path, each) for each in offers]
                 self.files += 1
             else:
-                read = {Kind.LIST: read_crew_list, Kind.DUMP: read_saved_disks, Kind.HOST_LOG: read_host_log}[kind]
+                read = read_crew_list if kind == Kind.LIST else read_host_log
                 intake.add_readings(read(path, self._scenario, self._belonging(path), self._problems))
                 self.files += 1
         except OSError as error:
@@ -154,10 +155,16 @@ class _Import:
             keys -= set(rows["reading"].to_pylist())
         self._problems += [
             f"{path} was copied before the submission {each.key!r} ({each.range_m} m to {self._ids.get(each.b)!r}) was "
-            "confirmed or refused, so that is left out. If it was confirmed, import a later copy, or the other end's"
+            "confirmed or refused, so that is left out. If it was confirmed, import a later copy, or the other end's. "
+            "If not, remove this copy, since the rest of it was taken"
             for path, each in self._offers
             if each.key in keys
         ]
+
+    def _admit(self, path: Path, survey: str) -> None:
+        self._belonging(path).refuse_other(path, survey)
+        if survey == self._scenario.designation and self._scenario.survey:
+            settle_name(self._out, survey)
 
     def _belonging(self, path: Path) -> Belonging:
         return Belonging(self._scenario.designation, self._was_unnamed, path.resolve() in self._ours)
@@ -180,7 +187,7 @@ class _Import:
         label, arrivals, self.intake.unreadable = spool.read_spool(path, content)
         if label is None:
             return
-        self._belonging(path).refuse_other(path, label.survey)
+        self._admit(path, label.survey)
         if spool.MISDATED in path.suffixes:  # the times in it are wrong, but a reading is the same on every disk
             arrivals = [each._replace(received_s=None) for each in arrivals if each.parcel[:1] == bytes((READINGS,))]
         start = self._scenario.start
@@ -201,7 +208,7 @@ class _Import:
         self.files += 1
 
     def _read_office(self, path: Path) -> None:
-        self._belonging(path).refuse_other(path, load_run_scenario(path).designation)
+        self._admit(path, load_run_scenario(path).designation)
         self._is_real |= read_run(path)["is_real"]
         self.offices.append(path)
         self._problems += (flaws := flaws_of(path))

@@ -46,7 +46,7 @@ def read_fetched(path: Path) -> Fetched:
             readings, problem = each_once(sound_entries(whole, owner), owner), f"{path} is empty"
         readings += (hidden := _hidden_by_the_log(alone, owner, readings) if log else [])
         commits = int.from_bytes(read_slot(copy, COMMITS_SLOT))
-        offers = _offers(sound_entries(copy, owner), owner) - _firm(sound_entries(alone, owner), owner)
+        offers = offers_among(sound_entries(copy, owner), owner) - _firm(sound_entries(alone, owner), owner)
         if hidden or int.from_bytes(image[_USER_VERSION]) == 1:  # in that format a confirmed one may bear the mark
             offers = set()
         surveys = {read_slot(each, SURVEY_SLOT) for each in (copy, alone, whole)} - {b""}
@@ -59,12 +59,15 @@ def read_fetched(path: Path) -> Fetched:
         ids = set(map(reading_id, readings))
         readings += [each for each in each_once(kept.held, owner) if reading_id(each) not in ids]
         surveys |= {kept.survey} - {b""}
-    offers = set() if problem else offers - _firm(kept.held, owner)  # damage may hide a confirmation
+    offers -= _firm(kept.held, owner)
+    if problem and offers:  # damage may hide a confirmation, so these count as readings
+        keys, offers = ", ".join(repr(each.key) for each in sorted(offers)), set()
+        problem += f"; of its submissions, {keys} may have been refused"
     firm = [each for each in readings if each not in offers]
     return Fetched(firm, surveys, problem and problem.replace(str(copy), str(path)), sorted(offers))
 
 
-def _offers(entries: list[Entry], owner: int) -> set[Reading]:
+def offers_among(entries: list[Entry], owner: int) -> set[Reading]:
     return {each.reading for each in entries if each.reading.key and each.is_asked_by(owner)} - _firm(entries, owner)
 
 

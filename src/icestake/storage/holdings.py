@@ -24,10 +24,12 @@ from icestake.stake.ports import Reading, address
 from icestake.storage import parquet
 from icestake.storage.ack_log import entry_bytes
 from icestake.storage.copies import MIRRORED, Copies, disk_folder, find_copies
+from icestake.storage.fetched_disk import offers_among
 from icestake.storage.lives import LoggedLife
 from icestake.storage.logs import Recorded, RecordedSpans, read_logs
 from icestake.storage.releases import Name
 from icestake.storage.salvage import named_owner, salvage
+from icestake.storage.sqlite import sound_entries
 
 __all__ = ["HELD", "MIRRORED", "Holdings", "disk_folder", "dump_disks", "held_table", "not_in", "read_holdings"]
 
@@ -43,8 +45,14 @@ _READING = pa.struct(
 )
 _SINGLE = {"count": 1, "lead_s": 0.0, "lag_s": 0.0}  # for a dump that has no such fields
 # A row for each disk, empty ones too. `problem` says why a disk could not be read whole.
+# `offers` are the keys of the submissions that its stake was still offering.
 _DUMP = pa.schema(
-    [("owner", pa.int64()), ("readings", pa.list_(_READING)), ("problem", pa.string())],
+    [
+        ("owner", pa.int64()),
+        ("readings", pa.list_(_READING)),
+        ("problem", pa.string()),
+        ("offers", pa.list_(pa.string())),
+    ],
     metadata={DUMP_KEY: str(DUMP_VERSION)},
 )
 _SAME = ["reading", "low", "high", "range_m"]
@@ -106,18 +114,20 @@ def dump_disks(run: Path, name: str, disks: Iterable[Contents | Path]) -> None:
             writer.write_table(pa.concat_tables(group))
 
 
-def read_dump(path: Path, problems: list[str]) -> list[Reading]:
-    """All that its disks hold. Damage costs only the row groups that it is in."""
+def read_dump(path: Path, problems: list[str]) -> tuple[list[Reading], list[Reading]]:
+    """Its disks' readings, and the submissions that they were still offering. Damage costs only its own row groups."""
     readings: dict[Reading, None] = {}
+    offers: dict[Reading, None] = {}
     with parquet.reading(path) as file:
         groups = file.num_row_groups
     for group in range(groups):
         with noted_in(problems):
             for disk in (row for disks in _dump_groups(path, [group]) for row in disks.to_pylist()):
-                readings |= dict.fromkeys(Reading(**each) for each in disk["readings"])
+                for each in disk["readings"]:
+                    (offers if each["key"] in (disk["offers"] or ()) else readings)[Reading(**each)] = None
                 if disk["problem"]:
                     problems.append(f"{path} was made of a disk that could not be read whole ({disk['problem']})")
-    return list(readings)
+    return list(readings), list(offers)
 
 
 def read_holdings(
@@ -296,7 +306,7 @@ def _recorded(acks: pa.Table | None) -> Iterator[Recorded]:
 def _as_dump(held: Mapping[int, Iterable[Reading]]) -> pa.Table:
     """A submitted reading may have been logged with several times, and counts once."""
     once = [list({_meant(each): each for each in readings}.values()) for readings in held.values()]
-    return pa.table([list(held), once, [None] * len(held)], schema=_DUMP)
+    return pa.table([list(held), once, *[[None] * len(held)] * 2], schema=_DUMP)
 
 
 def _meant(reading: Reading) -> object:
@@ -331,12 +341,15 @@ def _sameness(rows: pa.Table) -> pa.Table:
 
 
 def _disk_rows(disks: Sequence[Contents | Path]) -> pa.Table:
-    rows: list[tuple[int | None, list[Reading], str | None]] = []
+    rows: list[tuple[int | None, list[Reading], str | None, list[str]]] = []
     for disk in disks:
         if not isinstance(disk, Path):
-            rows.append((disk.owner, list(disk), None))
+            rows.append((disk.owner, list(disk), None, []))
         elif os.path.lexists(disk):
-            rows.append((named_owner(disk), *salvage(disk)))
+            owner, (readings, problem), offers = named_owner(disk), salvage(disk), set[Reading]()
+            if owner is not None and not problem and any(each.key for each in readings):
+                offers = offers_among(sound_entries(disk, owner), owner)
+            rows.append((owner, readings, problem, sorted(each.key for each in offers)))
     return pa.table([[row[column] for row in rows] for column in range(len(_DUMP))], schema=_DUMP)
 
 
@@ -354,7 +367,7 @@ def _dump_groups(path: Path, only: Sequence[int] = ()) -> Iterator[pa.Table]:
         if version != DUMP_VERSION:
             raise UserError(f"{path} has disk dump format {version}, but this icestake reads {DUMP_VERSION}")
         for group in only or range(file.num_row_groups):
-            yield parquet.read_group(file, group, _DUMP, _SINGLE)
+            yield parquet.read_group(file, group, _DUMP, {**_SINGLE, "offers": None})
 
 
 def _read_files(files: Sequence[Path]) -> list[pa.Table]:

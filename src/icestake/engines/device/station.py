@@ -55,7 +55,7 @@ def run(path: Path, speedup: float | None = None, publish: Publish | None = None
     outbox = Path(config.devices.uplink) / PROBLEMS_FILE if config.devices.uplink else None
     config.read_secret()  # a faulty one is named first
     is_vetted = vet(config, path, clock.speedup)
-    updates = Updates(partial(load_config, path), clock, inboxes, outbox, path.parent / SPARE_FOLDER)
+    updates = Updates(partial(load_config, path), clock, inboxes, outbox, path.parent / SPARE_FOLDER, doubts_clock=True)
     for changes in itertools.count():
         _run_until_changed(updates, clock, publish, is_vetted, is_warm=changes > 0)
 

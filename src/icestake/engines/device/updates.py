@@ -38,7 +38,8 @@ def _stranger(payload: bytes, seed: int) -> bytes:
 class Updates:
     """`load` gives the device's config with some changes made. A gateway lists its problems in `outbox`.
 
-    The notice is stored beside the disk, and again in the folder `spare`.
+    The notice is stored beside the disk, and again in the folder `spare`. A stake `doubts_clock` at a boot. A handheld
+    checks its own by GPS, and must widen its saved hazards by the newest speed bound at once.
     """
 
     def __init__(
@@ -48,6 +49,7 @@ class Updates:
         inboxes: Sequence[Path] = (),
         outbox: Path | None = None,
         spare: Path | None = None,
+        doubts_clock: bool = False,
     ) -> None:
         self._load, self._clock, self._outbox = load, clock, outbox
         self.config = config = load({})
@@ -68,7 +70,7 @@ class Updates:
             self._in_force = self._in_force_path.read_bytes()
         with suppress(OSError):
             self._pending = self._pending_path.read_bytes()
-        self._pending_at_boot = self._pending
+        self._pending_at_boot = self._pending if doubts_clock else b""
         self._changes: Changes = {}
         self._problems: dict[str, str] = {}  # by topic
         self.apply()
