@@ -25,4 +25,8 @@ All five were on the central map. Each was checked again at its failing time onl
 Of 1,021 listed intervals, 874 held the true width, which is 86%. For single gaps it was 589 of 608, or 97%. **In fields it was 285 of 413,** since one line can stand for several gaps.
 Two false crevasses were listed at the surveys' ends.
 
+After the changes to [seams](../crevasses/the-best-line-was-not-the-gap.md) and [widths](../crevasses/neighbours-hid-a-gaps-width.md), one version ran 87 fresh surveys from seed 2000 on, 7 of them with real stakes.
+Season 2010 left up to 56 m of a field clear on the central map, at widths of 1.2 to 1.4 m. Hours 2102 left 95 m of a slab's gap clear on the handheld. Neither is traced.
+Of 1119 intervals 1078 held, and in fields 615 of 639. False crevasses: 1.
+
 **Tests.** `tests/benchmarks/test_gaps.py` runs three seeds, and checks that a map without bars is caught.

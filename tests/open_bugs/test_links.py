@@ -3,6 +3,8 @@
 import numpy as np
 
 from benchmarks import staged
+from benchmarks.gaps.draw import TEMPOS, Story
+from benchmarks.gaps.judge import play
 from icestake.field.survey import Survey
 from icestake.stake.ports import DAY_S
 from tests.field.crevasses.test_figures import XY, cracked, listing
@@ -32,3 +34,12 @@ def test_an_interval_holds_the_width_in_a_field_with_a_gap_in_every_lane(request
     assert (widths := [each.opening_m for each in listing(track, (40,), 1)[0]])
     expect_failure(request, "the other gaps pass for smooth stretching, which is taken off the width")
     assert all(low <= 1.2 <= high for _, low, high in widths)
+
+
+def test_all_of_five_gaps_side_by_side_are_barred_at_a_metre(tmp_path, request):
+    play(story := Story(2010, TEMPOS["season"]), tmp_path)
+    ground = Survey([tmp_path / "run"]).at(52.5 * DAY_S).ground()
+    open_m = sum(ground.clear.intersection(gap.line(ground.t_s, 50.5 * DAY_S)).length for gap in story.gaps)
+    assert open_m < 150
+    expect_failure(request, "part of the field stays clear")
+    assert not open_m
