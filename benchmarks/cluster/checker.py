@@ -8,6 +8,8 @@ from icestake.engines.host.idempotency.homes import copysets_of
 from icestake.stake.ports import Reading
 from icestake.storage.ack_log import Ack
 
+_MENDING_S = 5.0  # after so long in good health, a loss is over
+
 
 class BrokenPromiseError(AssertionError):
     pass
@@ -20,6 +22,8 @@ class Checker:
         self.granted: dict[str, float] = {}
         self.is_calm = False  # no host has been cut off from the others for a while
         self._machines = machines
+        self._lost_racks: set[str] = set()  # in which votes have gone, in the loss at hand
+        self._ailing_s = 0.0  # when a member last lacked votes, was down, or may have been cut off
 
     def release(self, machine: Machine, acks: Sequence[Ack]) -> None:
         for reading in (ack.reading for ack in acks if ack.reading not in self.released):
@@ -32,8 +36,21 @@ class Checker:
         if self.granted.setdefault(key, range_m) != range_m:
             raise BrokenPromiseError(f"{machine} granted the key {key!r} to a second reading")
 
+    def watch_losses(self, members: Sequence[Machine], now_s: float, is_cut: bool) -> None:
+        racks = {each.address.rack for each in members if each.disk.may_lack_votes}
+        self._lost_racks |= racks
+        if racks or is_cut or not all(each.host and each.resumes_s <= now_s for each in members):
+            self._ailing_s = now_s
+        elif now_s - self._ailing_s >= _MENDING_S:
+            self._lost_racks.clear()
+
     def allow_unblocking(self, blocked: Machine, members: Sequence[Machine]) -> None:
-        """A host may need the operator only if it and most other homes of some key have really lost votes."""
+        """A host may need the operator only if it and most other homes of some key have really lost votes.
+
+        Never for a loss within one of several racks.
+        """
+        if len(self._lost_racks) == 1 < len({each.address.rack for each in members}):
+            raise BrokenPromiseError(f"{blocked} waits for `unblock`, though the loss is within {self._lost_racks}")
         lost = {each.index for each in members if each.disk.may_lack_votes}
         copysets = copysets_of(group(blocked.network.hosts, blocked.network.retired), blocked.index)
         shares = (sum(not lost.isdisjoint(hosts) for hosts in each) / len(each) for each in copysets)

@@ -25,3 +25,16 @@ In the last case the survivors hear just what they would from a late launch. `re
 
 **Tests.** `most_homes_that_lose_their_disks_together`, `first_launched_late_need_no_operator`, `the_loss_of_one_rack_needs_no_operator`, and on real hosts `new_keys_wait_for_unblock`.
 `all_who_recorded_it_lost_their_disks`, whose survivors never met the others, is still expected to fail.
+
+## An old loss counted with the next
+
+**Found by** an independent reviewer (a model), with 7 simulated hosts and seed 2. One rack was wiped at 97.8 s and all settled. Another was wiped at 131.8 s, and its hosts waited for `unblock`. The checker allowed that, since it did not look at racks.
+
+**Cause.** A host said `NEW_DISK` for exactly the life in which it lost its disk. That was too long if it ran on, and too short if it restarted: a loss across racks then passed for one rack's.
+
+**Fix.** It says so until every host of the other racks has answered that it has its votes and has made up its logs' copies. The votes keep that state across restarts, in a new table.
+Clearing it once the host itself has caught up would be unsafe: it can do so while a rack that went with it is still blocked, and it may have held the only copy outside that rack.
+
+**Cost.** Up to 32 small questions a second from that host, until all have answered so. They carry no keys. Asking its own rack too was waste: without racks, a host that rejoined 60 called 59, not 8.
+
+**Tests.** `an_earlier_loss_elsewhere_counts`, `still_says_so_after_a_reboot` and `racks_that_are_lost_one_after_another`. The checker now fails if `unblock` is needed when only one rack has lost votes since all hosts were last well for 5 s.

@@ -1,13 +1,15 @@
 """Hosts in the seeded simulation. `python -m benchmarks.cluster --hosts N --seeds SEED --history` replays a failure."""
 
 import math
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from itertools import islice
 
 import pytest
 
+from benchmarks.cluster.checker import BrokenPromiseError
 from benchmarks.cluster.run import simulate, simulation
 from benchmarks.cluster.wire import Cut
+from icestake.engines.host.idempotency.catch_up import Recall
 from icestake.engines.host.idempotency.quorum import Keys
 from icestake.engines.host.replication.placement import Keepers, far_first
 from icestake.engines.host.replication.replica import Mirror
@@ -287,3 +289,20 @@ def test_a_crowd_of_calls_to_retire_a_host_do_not_restart_each_other():
                     world.members[0].running().membership.retire(call, [4], False)
             world.run(0.5)
         assert world.members[0].network.retired == {4}
+
+
+@pytest.mark.parametrize("is_loss_never_over", [False, True])
+def test_racks_that_are_lost_one_after_another_need_no_operator_or_the_checker_says_so(monkeypatch, is_loss_never_over):
+    if is_loss_never_over:
+        monkeypatch.setattr(Recall, "is_loss_open", property(lambda recall: recall.has_lost_disk))
+    verdict = pytest.raises(BrokenPromiseError, match="the loss is within") if is_loss_never_over else nullcontext()
+    with simulation(2, 7) as world, verdict:
+        world.run(3)
+        for rack in ("rack2", "rack0"):
+            world.settle()
+            for machine in (each for each in world.members if each.address.rack == rack):
+                machine.kill(1.0, has_power=False)
+                machine.disk.wipe()
+            world.run(10)
+        world.settle()
+        assert not any("unblock" in event for event in world.history)

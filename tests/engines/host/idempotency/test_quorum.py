@@ -631,3 +631,35 @@ def test_the_loss_of_one_rack_needs_no_operator_unless_another_host_went_with_it
     for index in homes[:3] + [min(set(range(12)) - set(homes))] * is_more_lost:
         world.start(index, is_empty=True)
     assert world.claim("k", (homes[4], "a"), steps=300) == [None if is_more_lost else True]
+
+
+@pytest.mark.parametrize("is_made_up", [False, True])
+@pytest.mark.parametrize("count", [7, 40])
+def test_an_earlier_loss_elsewhere_counts_with_a_racks_only_until_its_copies_are_made_up(make, count, is_made_up):
+    world = make(count)
+    homes = quorum.homes([[index] for index in range(count)], quorum._digest("k"))
+    for index in homes[:3]:
+        world.hosts[index] = world.hosts[index]._replace(rack="north")
+    world.claim("none")
+    world.keys[homes[0]].has_spread = lambda: is_made_up
+    world.start(min(set(range(count)) - set(homes)), is_empty=True)
+    world.claim("none", steps=300)
+    assert all(each.is_caught_up for each in world.keys.values())
+    for index in homes[:3]:
+        world.start(index, is_empty=True)
+    assert world.claim("k", (homes[4], "a"), steps=300) == [True if is_made_up else None]
+
+
+def test_a_host_that_went_with_another_rack_still_says_so_after_a_reboot(make):
+    world = make(7)
+    homes = quorum.homes([[index] for index in range(7)], quorum._digest("k"))
+    for index in homes[:3]:
+        world.hosts[index] = world.hosts[index]._replace(rack="north")
+    world.claim("none")
+    world.keys[homes[0]].has_spread = lambda: False
+    world.start(other := min(set(range(7)) - set(homes)), is_empty=True)
+    world.claim("none")
+    assert world.keys[other].is_caught_up
+    for index in range(7):
+        world.start(index, is_empty=index in homes[:3], is_rebooted=True)
+    assert world.claim("k", (homes[4], "a"), steps=300) == [None]

@@ -103,7 +103,8 @@ class ControlServer:
         acks.on_submitted = self._acknowledged
         self._majority = network and Majority(network)
         is_in_touch = self._majority.is_held if self._majority else lambda _: True
-        self._keys = Keys(network, _places(share, network, disks), not share.is_rejoining, is_in_touch=is_in_touch)
+        places = _places(share, network, disks)
+        self._keys = Keys(network, places, not share.is_rejoining, is_in_touch=is_in_touch, has_spread=acks.has_spread)
         self.had_own_disk, self.sharing_syncs = self._keys.had_own_disk, self._keys.sharing_syncs
         if not self.had_own_disk:
             self._keys.remember(acks.meanings_on_disks())

@@ -2,6 +2,8 @@
 
 It asks its partners for their winners, a page at a time, and goes on asking those that do not answer, or that may have
 lacked some. If they have all answered and that is not enough, it asks every host.
+A host that has lost its disk says so until it has heard from every host of the other racks that it has its votes and
+has made up its copies. A disk that goes after that did not go together with this one.
 """
 
 import struct
@@ -21,8 +23,10 @@ PAGE = (BODY_BYTES - _PLACE.size) // _WINNER.size
 START, END = bytes(16), b"\xff" * 16
 _AT_ONCE, _EVERY_S = 16, 0.5
 _ALL_SEATS = 0xFF
-# Beside the seats: the giver began this life without the disk of its last, and has yet to make up for that.
-NEW_DISK, LOST = 0x40, 0x80
+# Beside the seats:
+COPYING = 0x20  # the giver's logs are short of copies; only the page after `END` says so
+NEW_DISK = 0x40  # it has lost its disk, and some host may have yet to make up a loss
+LOST = 0x80  # it has lost its votes, and has yet to make them up
 
 Winners = list[tuple[bytes, bytes]]
 
@@ -46,6 +50,8 @@ class Life(NamedTuple):
 
 
 class Home(Protocol):
+    has_spread: Callable[[], bool]
+
     @property
     def life(self) -> Life: ...
 
@@ -82,6 +88,10 @@ class Recall:
         self._unaware: set[int] = set()  # partners that have answered, and do not know this host as a voter
         self._is_wide = False
         self.has_lost_disk = False  # only the other hosts can tell that from a first launch that is late
+        self.was_loss_open = False  # in an earlier life, or under an earlier roster
+        rack = network.hosts[network.index].rack
+        self._outsiders = [host for host in self._givers if network.hosts[host].rack != rack]
+        self._unmended = deque(self._outsiders)  # not yet heard to have their votes, and to have made up their copies
         self._due_s = clock()
         network.handlers |= {Kind.RECALL: self._asked, Kind.WINNERS: self._answered}
 
@@ -91,10 +101,14 @@ class Recall:
         return not self._unheard
 
     @property
+    def is_loss_open(self) -> bool:
+        """Whether this host has lost its disk, and another loss would still count as part of that one."""
+        return (self.has_lost_disk or self.was_loss_open) and bool(self._unmended)
+
+    @property
     def is_loss_within_a_rack(self) -> bool:
         """Then another rack has a copy of every confirmed reading, and so knows its key."""
-        hosts = self._network.hosts
-        others = [giver for host, giver in self._givers.items() if hosts[host].rack != hosts[self._network.index].rack]
+        others = [self._givers[host] for host in self._outsiders]
         return bool(others) and not any(giver.lacking_seats & NEW_DISK for giver in others)
 
     def has_lost(self, host: int, seat: int) -> bool:
@@ -124,6 +138,14 @@ class Recall:
             for host in self._turns:
                 if self._givers[host].life not in (None, self._network.life_of(host)):  # so it took no question
                     self._ask(host)
+            if self.is_loss_open and not is_behind and self._home.has_spread():
+                self._ask_if_mended()
+
+    def _ask_if_mended(self) -> None:
+        """The page after the last has no winners, and still says what its giver lacks."""
+        for _ in range(min(_AT_ONCE, len(self._unmended))):
+            self._network.send(self._unmended[0], Kind.RECALL, _ASKING.pack(END, *self._home.life))
+            self._unmended.rotate(-1)
 
     def _is_needed(self, host: int, is_behind: bool) -> bool:
         """A partner must meet this life even if its winners are not needed, to vouch for the next."""
@@ -157,6 +179,8 @@ class Recall:
     def _answered(self, host: int, body: bytes) -> None:
         after, last, blank_seats, is_known, was_voter, *life = _PLACE.unpack_from(body)
         self.has_lost_disk |= was_voter and not self._home.life.is_whole
+        if after == END and not blank_seats & (COPYING | LOST) and host in self._unmended:
+            self._unmended.remove(host)
         if was_voter:
             self._unaware.discard(host)
         elif host in self._partners:

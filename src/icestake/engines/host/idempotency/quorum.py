@@ -26,7 +26,7 @@ from itertools import islice
 from typing import NamedTuple
 
 from icestake.engines.host.addresses import group
-from icestake.engines.host.idempotency.catch_up import END, LOST, NEW_DISK, PAGE, Life, Page, Recall, Winners
+from icestake.engines.host.idempotency.catch_up import COPYING, END, LOST, NEW_DISK, PAGE, Life, Page, Recall, Winners
 from icestake.engines.host.idempotency.homes import Machines, copysets_of, homes
 from icestake.engines.host.idempotency.store import Places, Votes
 from icestake.engines.host.transport.network import Network
@@ -77,9 +77,13 @@ class Keys:
         is_new: bool = True,
         clock: Callable[[], float] = time.monotonic,
         is_in_touch: Callable[[float], bool] = lambda _: True,
+        has_spread: Callable[[], bool] = lambda: True,
     ) -> None:
-        """`is_in_touch` says whether it hears most machines, and has since that time. If not, it may be ousted."""
-        self._network, self._clock, self._is_in_touch = network, clock, is_in_touch
+        """`is_in_touch` says whether it hears most machines, and has since that time. If not, it may be ousted.
+
+        `has_spread` says whether this host has made up the copies of its logs.
+        """
+        self._network, self._clock, self._is_in_touch, self.has_spread = network, clock, is_in_touch, has_spread
         self._is_new = is_new and not (network and network.retired)
         self._index, self._machines = (network.index, group(network.hosts, network.retired)) if network else (0, [[0]])
         self._claims: dict[tuple[bytes, bytes], _Claim] = {}
@@ -166,6 +170,7 @@ class Keys:
     def work(self) -> None:
         if self._recall:
             self._recall.work()
+            self._votes.note_loss(self._recall.is_loss_open)
             if not self._votes.is_caught_up and self.is_caught_up:
                 self._votes.note_caught_up()
                 log.info("this host has learnt the granted keys, and votes on new ones again")
@@ -196,8 +201,12 @@ class Keys:
             wanted = [winner for winner in page if host in homes(self._machines, winner[0])]
             last = wanted[PAGE - 1][0] if len(wanted) > PAGE else page[-1][0] if len(page) == _SCANNED_AT_ONCE else END
             blank = (seat for seat, copyset in enumerate(self._copysets) if not self._speaks_for(copyset))
-            is_new_disk = self._has_lost_votes or bool(self._recall and self._recall.has_lost_disk)
-            losses = LOST * self._has_lost_votes | NEW_DISK * is_new_disk
+            is_new_disk = self._has_lost_votes or bool(self._recall and self._recall.is_loss_open)
+            losses = (
+                LOST * self._has_lost_votes
+                | NEW_DISK * is_new_disk
+                | COPYING * (after == END and not self.has_spread())
+            )
             return Page(wanted[:PAGE], last, sum(1 << seat for seat in blank) | losses)
         return None
 
@@ -221,7 +230,9 @@ class Keys:
     def _new_recall(self, network: Network) -> Recall:
         self._votes.voters -= network.retired  # their keys get other homes, so a machine in their place has lost none
         machines = (hosts for copyset in self._copysets for hosts in copyset if self._index not in hosts)
-        return Recall(network, self, {host for hosts in machines for host in hosts}, self._clock)
+        recall = Recall(network, self, {host for hosts in machines for host in hosts}, self._clock)
+        recall.was_loss_open = self._votes.is_loss_open
+        return recall
 
     def _verdict(self, claim: _Claim, reading: bytes) -> bool | None:
         """A refusal too waits until a majority has synced the winner, since only winners outlive a lost disk."""

@@ -38,7 +38,8 @@ CREATE TABLE IF NOT EXISTS votes (key BLOB PRIMARY KEY, reading BLOB, has_won IN
 CREATE TABLE IF NOT EXISTS state (one INTEGER PRIMARY KEY, stamp INTEGER, chain INTEGER, seal INTEGER, total INTEGER);
 INSERT INTO state SELECT 1, 0, 0, 0, 0 WHERE NOT EXISTS (SELECT * FROM state);
 CREATE TABLE IF NOT EXISTS chains (host INTEGER PRIMARY KEY, chain INTEGER);
-CREATE TABLE IF NOT EXISTS voters (host INTEGER PRIMARY KEY)"""
+CREATE TABLE IF NOT EXISTS voters (host INTEGER PRIMARY KEY);
+CREATE TABLE IF NOT EXISTS open_loss (one INTEGER PRIMARY KEY)"""
 _SAME_TIME_S = 0.1
 _WITNESSED = struct.Struct("<qqq")  # stamp, chain, and the view in which it had caught up
 
@@ -81,8 +82,9 @@ class Votes:
         self._met: set[int] | None = None  # those whose chains the file lacks; None if its list is not this one
         self.voters: set[int] = set()  # the other hosts that this one has ever known to be fit to vote
         self._new_voters: set[int] = set()  # that the file lacks
+        self.is_loss_open = False  # of a disk before this one
         with self.reading() as opened:
-            self.voters = _voters(opened())
+            self.voters, self.is_loss_open = _voters(opened()), _is_loss_open(opened())
             if self.is_current:
                 self._chains = dict(opened().execute("SELECT * FROM chains"))
         self._save(is_last=False)
@@ -92,6 +94,11 @@ class Votes:
         """It may vote on any key. Only then does its chain begin."""
         self.is_whole = self.is_caught_up = True
         self._write()
+
+    def note_loss(self, is_open: bool) -> None:
+        if is_open != self.is_loss_open:
+            self.is_loss_open = is_open
+            self._write()
 
     def fall_behind(self, view: int) -> None:
         """The keys have other homes now."""
@@ -152,6 +159,7 @@ class Votes:
             with _transaction(opened()) as db:
                 _put(db, votes)
                 _put_voters(db, self._new_voters)
+                _put_loss(db, self.is_loss_open)
                 if self._met is None:
                     _put_chains(db, self._chains.items())
                 else:
@@ -232,6 +240,7 @@ def _unite(source: sqlite3.Connection, target: sqlite3.Connection, is_newer: boo
     _put_voters(target, _voters(source))
     if is_newer:
         _put_chains(target, source.execute("SELECT * FROM chains"))
+        _put_loss(target, _is_loss_open(source))
 
 
 def _put(db: sqlite3.Connection, votes: Iterable[Row]) -> None:
@@ -262,6 +271,14 @@ def _voters(db: sqlite3.Connection) -> set[int]:
 
 def _put_voters(db: sqlite3.Connection, hosts: Iterable[int]) -> None:
     db.executemany("REPLACE INTO voters VALUES (?)", ((host,) for host in hosts))
+
+
+def _is_loss_open(db: sqlite3.Connection) -> bool:
+    return bool(db.execute("SELECT * FROM open_loss").fetchall())
+
+
+def _put_loss(db: sqlite3.Connection, is_open: bool) -> None:
+    db.execute("INSERT OR IGNORE INTO open_loss VALUES (1)" if is_open else "DELETE FROM open_loss WHERE one")
 
 
 def _crc(vote: Row) -> int:
