@@ -18,16 +18,15 @@ Each of these had an expected failure that asked for the impossible, or no test.
 
 ## The arguments for today's list
 
-An independent reader (a model) checked the table above against the rule that a design may refuse, or close the ground. Several entries failed, and ten had no argument. These are the ones that are left.
+An independent reader (a model) checked the table above against the rule that a design may refuse, or close the ground. Several entries failed, and ten had no argument. A second such reader checked the new list, rejected two more and narrowed four. These are the ones that are left.
 Each names two histories with the same inputs. Closing the ground in the harmless one would close it in ordinary use, or against the brief.
 
 | limit | the two histories |
 | --- | --- |
 | a reading and all its disks | X9 above. |
-| a key and snapshots of all hosts | The key was granted after the snapshots, or never. Every disk is the same, and refusing would refuse all keys after any restart of all. |
+| a key and snapshots of all hosts | The key was granted after the snapshots, or never. Every disk is the same, and refusing would refuse all keys after any reboot of all. |
 | no deadline under every loss | With any loss, every frame of a finite budget may be lost. Acknowledging anyway would break `durable`. |
 | a key waits for a host | The host is dead and granted nothing, or it holds the only record of a grant. The others hear and hold the same. Which keys that covers is the design's choice (K143). |
-| every copy of a log | The damaged bytes held a reading that is nowhere else, or one that is. |
 | a gap before a range | Until then a gap changes no input. How long ground stays clear without a range is the design's choice. |
 | a dead stake | Before it is due, a living one sends nothing either. The length of a sleep is the design's choice. |
 | news to a handheld | Until a frame has crossed each hop, the handheld has the inputs of a calm survey. |
@@ -38,7 +37,6 @@ Each names two histories with the same inputs. Closing the ground in the harmles
 | a stake that is carried off | X6 above. The brief has a stake in a storm widen at the speed bound. |
 | a partition without GPS | It was carried off as one, or was not. Its ranges are the same. The limit is the closure. |
 | a restart with a field log | X8 above. The limit is the closure. |
-| a falling epoch | The stake has the disk and the clock of its first boot, and must publish before it hears anyone. |
 
 ## Not limits of every design
 
@@ -52,6 +50,8 @@ These went back to the README's known issues.
 | X10's downtime | An age can err on the old side, as it now does. |
 | X11's rate | One late submission in 30 to 60, at 70% loss, is this design's figure. |
 | X12 | Real stakes can require a secret. |
+| a falling epoch | A constant one would keep the contract. |
+| damage to every copy of a log | A count on other hosts would show whether anything is missing. |
 | ice that sinks | A design could require live altimeters. |
 | a field log's gaps | Ground could close between rows that are far apart. |
 | the budget's head start | [Dropping it would mend that](../clocks/lost-disk-and-wrong-clock.md), at 0.06 of a short run's open share. |
