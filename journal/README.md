@@ -58,6 +58,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A corner in dispute](localization/a-corner-in-dispute.md)
 - [A dense net errs as one body, and so does any district](localization/a-dense-net-errs-as-one.md)
 - [A floating mesh, and how hard to push it](localization/floating-mesh-and-momentum.md)
+- [A folded district falls just under 90% coverage](localization/a-folded-district-falls-under-90-percent.md)
 - [A GPS stake that no patch holds](localization/outposts.md)
 - [A moat around a wide net](localization/a-moat-around-a-wide-net.md)
 - [A narrow traverse bends out of its regions](localization/a-traverse-bends.md)
@@ -133,6 +134,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Receivers on still banks](receivers/receivers-on-still-banks.md)
 - [Receivers on two links, and the mesh's word on a fix](receivers/receivers-on-two-links.md)
 - [Receivers that cannot be ranged](receivers/receivers-that-cannot-be-ranged.md)
+- [Regions hold what no test has excluded](receivers/regions-hold-what-no-test-has-excluded.md)
 - [Silence acquitted a receiver](receivers/silence-acquitted-a-receiver.md)
 - [The default GPS error, against real stations](receivers/the-default-error-against-real-stations.md)
 - [The mesh as a witness to a fix](receivers/the-mesh-as-a-witness.md)
@@ -143,6 +145,8 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 
 ## Storms, restarts, moves and faulty radios
 
+- [A `cut` ended with no evidence about its link](faults/cuts-that-ended-without-evidence.md)
+- [A block beyond a gap that frames still cross took its old place again](faults/a-gap-that-frames-still-cross.md)
 - [A block that rifts away leaves its regions](faults/a-block-that-rifts-away.md)
 - [A checkpoint under a new box](faults/a-checkpoint-under-a-new-box.md)
 - [A district of long radios](faults/a-district-of-long-radios.md)
@@ -154,6 +158,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A heading that was measured elsewhere](faults/a-borrowed-heading.md)
 - [A move between two askings of a log](faults/a-move-between-a-logs-askings.md)
 - [A moved group's old baselines](faults/a-moved-groups-old-baselines.md)
+- [A narrow gap restarted its banks](faults/a-narrow-gap-restarted-its-banks.md)
 - [A pose from before a move](faults/a-pose-from-before-a-move.md)
 - [A relay that had lost its patch](faults/a-relay-that-lost-its-patch.md)
 - [A replanted group took its old place again](faults/a-group-back-in-its-old-place.md)
@@ -195,6 +200,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Regions tighten in a partition with short rounds](faults/tightening-in-a-partition-with-short-rounds.md)
 - [Reopening after a storm](faults/reopening-after-a-storm.md)
 - [Slack in a silence](faults/slack-in-a-silence.md)
+- [Sound links were called cut](faults/sound-links-that-were-called-cut.md)
 - [Stakes that are moved, and stakes that restart](faults/moved-stakes.md)
 - [Telling a lost stake from a dead link or a storm](faults/lost-stakes.md)
 - [The defences against storms, off and on](faults/defence-against-storms.md)
@@ -254,6 +260,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 
 ## Readings, and stakes' disks
 
+- [`readings` listed a refused submission from a backup](readings/a-backup-listed-a-refused-submission.md)
 - [A backup was copied over a running disk](readings/a-backup-copied-over-a-running-disk.md)
 - [A card that spoilt more than a block took synced readings](readings/a-card-spoilt-more-than-a-block.md)
 - [A commit whose sync failed came back](readings/failed-syncs.md)
@@ -325,6 +332,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A file that is unreadable at both ends keeps its host down](hosts/a-wholly-unreadable-file-keeps-a-host-down.md)
 - [A folder notes which bytes of its logs it has recorded](hosts/what-a-folder-recorded-of-its-log.md)
 - [A full `--data` disk kept acknowledgements in memory, and a stop dropped them](hosts/acknowledgements-on-a-full-data-disk.md)
+- [A full disk ended a host at the sync of a folder](hosts/a-full-disk-at-a-folders-sync.md)
 - [A full disk ended a host](hosts/a-full-disk-ended-a-host.md)
 - [A gap that filled itself released readings that no other machine had](hosts/a-gap-that-filled-itself-was-released.md)
 - [A host starts before it has read its history](hosts/starting-before-the-history-is-read.md)
@@ -334,7 +342,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A host without a stderr died at once](hosts/a-host-without-stderr.md)
 - [A key was granted twice](hosts/key-granted-twice.md)
 - [A key was too long for its copy](hosts/a-key-too-long-for-its-copy.md)
-- [A key whose recorders were all lost is granted again](hosts/a-key-whose-recorders-were-all-lost.md)
+- [A key whose recorders were all lost was granted again](hosts/a-key-whose-recorders-were-all-lost.md)
 - [A log that was rebuilt from the record gave a replacement no rows](hosts/a-rebuilt-log-had-no-acknowledgements.md)
 - [A lone host lost every reading when its `--data` folder was cleaned](hosts/a-lone-host-and-a-cleaned-folder.md)
 - [A lone host's new crevasse was unseen from another machine](hosts/readings-out-of-reach.md)
@@ -357,6 +365,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A submission that was called saved was dropped](hosts/a-saved-submission-was-dropped.md)
 - [A submission was confirmed on too few copies](hosts/submissions-on-too-few-copies.md)
 - [A waiting `retire` undid a replacement](hosts/a-waiting-retire-undid-a-replacement.md)
+- [After a run's end, `submit` called a stored reading refused](hosts/a-backup-passed-for-proof-after-the-end.md)
 - [After an upgrade a host refused its own folder](hosts/upgrade-refused-its-own-folder.md)
 - [After an upgrade a host refused the scenario of its own run](hosts/a-run-whose-scenario-is-now-refused.md)
 - [An empty host opened its ground before it had its readings back](hosts/an-empty-host-opened-its-ground.md)
@@ -376,7 +385,9 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Hosts' packets have no secret](hosts/packets-have-no-secret.md)
 - [Keeping readings when a whole machine is lost](hosts/machine-loss.md)
 - [Keys waited after a reboot of all](hosts/keys-waited-after-a-reboot-of-all.md)
+- [Late word of a dropped copy counted](hosts/late-word-of-a-dropped-copy.md)
 - [Machines that were lost together took readings with them in silence](hosts/machines-lost-together.md)
+- [Many calls of `retire` restarted each other](hosts/roll-calls-restarted-each-other.md)
 - [Many collections at once multiplied](hosts/collections-multiplied.md)
 - [New keys wait after a cleaning while one host is dead](hosts/keys-wait-after-a-cleaning.md)
 - [On overloaded hosts the mesh rang, and stakes blamed their radios](hosts/a-mesh-on-an-overloaded-host.md)
@@ -386,6 +397,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [One copy of a disk hid the others](hosts/one-copy-hid-the-others.md)
 - [One key, one reading, with no coordinator](hosts/keys-across-hosts.md)
 - [Only 34% of stakes were usable after three of eight hosts were retired](hosts/a-third-usable-after-three-retirements.md)
+- [Packets that were slow renewed a retired host's lease](hosts/late-gossip-renewed-a-lease.md)
 - [Paused clients held every reply](hosts/paused-clients-held-every-reply.md)
 - [Readings counted as held back for good](hosts/held-back-for-good.md)
 - [Readings were repaired by a path for each pair of stores](hosts/one-reconciliation.md)
@@ -409,7 +421,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A pause used up a stake's promised wake](engines/a-wake-that-a-pause-used-up.md)
 - [A season's record](engines/a-seasons-record.md)
 - [A stake's process grew past its limit](engines/a-stake-grew.md)
-- [A thin record shows a vanished stake late](engines/a-thin-record-shows-a-vanished-stake-late.md)
+- [A thin record showed a vanished stake late](engines/a-thin-record-shows-a-vanished-stake-late.md)
 - [Compiling the kernels on many cores](engines/compiling-on-many-cores.md)
 - [Eleven days of `season-small`](engines/eleven-days-of-a-season.md)
 - [Engines that follow events](engines/engines-that-follow-events.md)
@@ -435,6 +447,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [`check` did not judge restored stakes, or miss a killed host's last traffic](checking/traffic-that-check-did-not-miss.md)
 - [`check` excused gaps at any time](checking/check-excused-gaps-at-any-time.md)
 - [`check` excused real losses](checking/check-excused-real-losses.md)
+- [`check` held all the hosts' disks in memory](checking/check-held-all-hosts-disks.md)
 - [`check` passed a record without its handhelds' rows](checking/missing-handhelds-passed.md)
 - [`check` passed records with gaps](checking/check-passed-records-with-gaps.md)
 - [`check` says when missing traffic keeps it from judging](checking/check-cannot-judge.md)
@@ -482,6 +495,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A gap that tears its links, on the central map](crevasses/a-torn-gap-on-the-central-map.md)
 - [A gap that tore most links was not listed](crevasses/gaps-that-tear-links.md)
 - [A handheld never barred a crack below the least rate](crevasses/cracks-below-the-least-rate.md)
+- [A higher stated noise hid earlier steps](crevasses/a-stated-noise-hid-old-steps.md)
 - [A host with no second machine saw no new crevasse](crevasses/lone-host-saw-no-crevasse.md)
 - [A late reading changed the past](crevasses/a-late-reading-changed-the-past.md)
 - [A line through a step measured nothing](crevasses/a-line-through-a-step-measured-nothing.md)
@@ -499,14 +513,17 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A withdrawn cut hid a leap from the central map](crevasses/a-withdrawn-cut-hid-a-leap.md)
 - [An edge that only slid was listed as a short crack](crevasses/a-sliding-edge-was-a-short-crack.md)
 - [An id can pass to another crevasse](crevasses/ids-of-crevasses.md)
+- [Bars kept to a speed bound that stakes had disproved](crevasses/bars-on-ice-that-outruns-its-bound.md)
 - [Crevasses that are missed](crevasses/crevasses-that-are-missed.md)
 - [False `opening` alarms in crowds](crevasses/false-openings-in-crowds.md)
 - [False `opening` alarms piled up on real velocities](crevasses/false-openings-on-rough-ice.md)
 - [Finding crevasses](crevasses/crevasse-detection.md)
+- [Gaps beside a crevasse were taken off its width](crevasses/neighbours-hid-a-gaps-width.md)
 - [Gaps of a metre that no step showed were clear](crevasses/no-gap-of-a-metre-is-clear.md)
 - [Gaps that the central map left clear](crevasses/gaps-in-slow-logs.md)
 - [Gaps whose banks slide, or that step twice](crevasses/gaps-that-slide-or-step-twice.md)
 - [Ground stayed clear until a detector recognised a crevasse](crevasses/close-on-evidence.md)
+- [In rough flow and in fields, the best line was not the gap](crevasses/the-best-line-was-not-the-gap.md)
 - [Listing a gap took bars away from its tip](crevasses/a-listing-took-bars-away.md)
 - [New holes that lined up were a measured crevasse](crevasses/holes-that-lined-up.md)
 - [New stakes beside a gap took back its `cut` alarms](crevasses/newcomers-took-back-a-cut.md)
@@ -529,6 +546,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 ## Maps and routes
 
 - [`--avoid` dropped whole files of a zip, a folder or a KMZ](routes/areas-lost-in-archives.md)
+- [`inspect --at now` could be dated an hour ahead](routes/an-inspection-dated-ahead.md)
 - [`route` wrote over its own `--avoid` file](routes/route-over-its-own-input.md)
 - [A backup revived a withdrawn inspection](routes/a-backup-revived-an-inspection.md)
 - [A corrected outline was ignored](routes/a-corrected-outline-was-ignored.md)
@@ -536,6 +554,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A dead stake's bar grew all season](routes/a-dead-stakes-bar-grew-all-season.md)
 - [A dead survey still gave routes, and a killed run was "usable now"](routes/routes-from-a-dead-survey.md)
 - [A lasting route skipped rounds](routes/a-lasting-route-skipped-rounds.md)
+- [A late stake that was never heard barred no ground](routes/a-late-stakes-waypoint-stayed-behind.md)
 - [A list of booleans crashed `--avoid`](routes/a-list-of-booleans-crashed-avoid.md)
 - [A loop that was driven barred only its line](routes/driven-loops.md)
 - [A picture passed for inspected ground](routes/a-picture-passed-for-inspected-ground.md)
@@ -581,6 +600,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A gap that opened at once never reached a handheld](handhelds/sudden-gaps-on-handhelds.md)
 - [A gap that was judged after its ground was drawn](handhelds/a-gap-judged-after-its-ground-was-drawn.md)
 - [A handheld forgot a crevasse whose banks were wiped in turn](handhelds/a-crevasse-through-two-wipes.md)
+- [A handheld out of earshot forgot its crevasses](handhelds/crevasses-were-forgotten-out-of-earshot.md)
 - [A handheld showed ground whose news could not reach it](handhelds/ground-whose-news-could-not-come.md)
 - [A handheld that no stake heard trusted its lease](handhelds/a-lease-that-nobody-granted.md)
 - [A handheld watched only the ends of a Garmin route](handhelds/half-a-garmin-route-was-watched.md)
@@ -604,6 +624,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Handhelds show clear ground over restarted stakes](handhelds/handhelds-after-restarts.md)
 - [Listeners pool their silence](handhelds/listeners-pool-their-silence.md)
 - [Moves and gaps waited for a calm survey's slow watch](handhelds/a-lease-that-ranges.md)
+- [New settings moved the map's grid under its bars](handhelds/new-settings-moved-the-grid.md)
 - [News of a hazard stopped at stakes that were still settling](handhelds/hazards-stopped-at-busy-stakes.md)
 - [News that keeps its deadline](handhelds/news-that-keeps-its-deadline.md)
 - [Old maps that passed for new](handhelds/old-maps-that-passed-for-new.md)
@@ -616,16 +637,24 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 
 ## Real stakes and the office
 
+- [`import` passed over a host's saved disks](office/import-passed-over-saved-disks.md)
 - [`import` passed over sources, or dropped sound rows with damaged ones](office/sources-were-passed-over.md)
+- [`import` took a submission that was then refused](office/import-took-a-refused-submission.md)
 - [`import` trusted whatever SQLite made of a copied disk](office/fetched-disks-were-trusted.md)
 - [`kept/` hid damage to the readings](office/kept-hid-damage.md)
 - [A buffered GGA sentence passed for a new fix](office/buffered-gga-sentences.md)
 - [A byte-order mark changed the secret](office/a-secret-with-a-byte-order-mark.md)
 - [A disk that 0.9.0 took back never imported whole](office/a-disk-that-was-taken-back.md)
+- [A FAT card could not hold some stakes' folders](office/folders-that-a-card-cannot-hold.md)
 - [A fleet and a long run, as their users meet them](office/fleets-and-long-runs-as-users-meet-them.md)
 - [A fleet had no secret unless one was asked for](office/fleets-had-no-secret.md)
+- [A fleet that gained a name lost its office](office/a-name-cut-off-the-office.md)
 - [A hung receiver's sentence passed for current](office/a-hung-receiver.md)
 - [A list could add to a reading, replace it, or be another survey's](office/a-reading-had-two-values.md)
+- [A notice that was called off stayed at the office](office/a-called-off-notice-stayed.md)
+- [A plan could replace a fleet's scenario](office/a-plan-replaced-a-fleets-scenario.md)
+- [A radio kept its last limit on answers](office/a-radio-kept-its-last-limit.md)
+- [A reader saw two moments of an office](office/a-reader-met-two-imports.md)
 - [A real stake started on unsafe settings](office/unsafe-settings-started.md)
 - [A real stake's first start needed 410 MB](office/memory-of-the-first-start.md)
 - [A replacement took no notice](office/a-replacement-took-no-notice.md)
@@ -635,14 +664,18 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A restored office never got its readings again](office/a-restored-office-lost-readings.md)
 - [A restored office routed over a known gap](office/renewals-named-no-news.md)
 - [A resumed real stake took old frames for news](office/old-frames-after-a-pause.md)
+- [A route that had returned stood idle](office/a-returned-route-stood-idle.md)
 - [A second notice before the start dropped the first](office/notices-before-the-start.md)
 - [A stake handed over to a release that could not start it](office/a-release-that-could-not-start.md)
+- [A stake that booted with a fast clock took a notice early](office/a-fast-clock-took-a-notice-early.md)
 - [A stake whose folder was replaced by a copy has no socket and no lock](office/a-stakes-folder-replaced-by-a-copy.md)
 - [A stake wrote on to files that had been removed](office/files-removed-while-open.md)
 - [A stake's file outlasted its notice](office/a-file-outlasted-its-notice.md)
 - [A stalled reader stopped a real stake](office/a-stalled-reader-stopped-a-stake.md)
+- [A stolen stake could forge receipts on air](office/receipts-could-be-forged-on-air.md)
 - [A trial became the office, and `--take-over` could do nothing](office/a-second-trial-became-the-office.md)
 - [A wiped stake on a battery missed the notice](office/a-wiped-sleeper-missed-the-notice.md)
+- [Absurd settings were signed](office/absurd-settings-were-signed.md)
 - [Added and late stakes got wrong files](office/added-and-late-stakes-got-wrong-files.md)
 - [An earlier visit's log passed for the missing one](office/an-earlier-visits-log.md)
 - [An office's map showed the planting waypoints as the truth](office/waypoints-shown-as-the-truth.md)
@@ -654,16 +687,20 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Five things that `import` and `status` passed over](office/what-import-left-behind.md)
 - [Gateways: getting what stakes know to an office](office/gateways.md)
 - [New elevations were read with the old file's sidecar](office/an-old-sidecar-moved-new-elevations.md)
+- [News of a gap jams the way to the gateway](office/news-of-a-gap-jams-the-uplink.md)
+- [News of a stake that was added later stayed unmet](office/news-of-a-stake-added-later.md)
 - [News went with a restart, or waited though its route was back](office/news-was-lost-or-late.md)
 - [One real stake](office/one-real-stake.md)
 - [Rehearsing real devices](office/rehearsing-real-devices.md)
 - [Reset clocks undid a change of settings](office/a-reset-clock-undid-a-change.md)
+- [Some devices' files lacked keys of their fleet](office/devices-lacked-their-fleets-keys.md)
 - [Sound GGA sentences were refused, and empty ones taken](office/gga-fields.md)
 - [The battery's days assumed a sleep that never came](office/a-computer-that-never-slept.md)
 - [The office kept the old radios](office/the-office-kept-the-old-radios.md)
 - [The office knew that it lacked news, and still showed the ground as clear](office/missing-news-left-ground-clear.md)
 - [The office under faults](office/office-under-faults.md)
 - [The office's clear ground is a lease](office/the-offices-lease.md)
+- [The test of real stakes depended on the machine's load](office/real-stakes-started-late-in-a-test.md)
 - [Two offices' parts of one name and size passed for copies](office/two-offices-parts-of-one-size.md)
 - [What one gateway can carry](office/a-gateways-roofline.md)
 
@@ -672,6 +709,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - ["Non-glacier" was ice](planning/non-glacier-was-ice.md)
 - [`--out` overwrote the field log](planning/outputs-overwrote-inputs.md)
 - [`plan` dropped rock that was in another layer, or malformed](planning/rock-in-other-layers.md)
+- [`plan` gave one figure for a share that varies](planning/a-forecast-without-a-range.md)
 - [`plan` misread three kinds of ground file in silence](planning/rock-drawn-as-a-line.md)
 - [A "proglacial lake" was planned as ice](planning/polygons-that-may-not-be-ice.md)
 - [A ballpark datum shift moved a no-go area by 96 m](planning/a-ballpark-datum-shift.md)

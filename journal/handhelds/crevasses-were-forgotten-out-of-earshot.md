@@ -2,7 +2,7 @@
 
 Entry: new
 
-**Found by** an independent tester (a model), as firn-1. An hour after a team left the stakes, its saved map had no bar. If the stakes then lost their disks, `route` crossed the gap.
+**Found by** an independent tester (a model). An hour after a team left the stakes, its saved map had no bar. If the stakes then lost their disks, `route` crossed the gap.
 
 **Cause.** The bars of an expired edition were drawn only under a mark for new disks, even if no later edition had been heard. The chart was then saved over the file.
 

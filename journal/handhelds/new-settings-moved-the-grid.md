@@ -2,7 +2,7 @@
 
 Entry: new
 
-**Found by** an independent tester (a model), as firn-3 and firn-4. After a change of `ranging.range_m` or of the speed bound, handhelds showed a crevasse 145 m from its place.
+**Found by** an independent tester (a model). After a change of `ranging.range_m` or of the speed bound, handhelds showed a crevasse 145 m from its place.
 
 **Cause.** The grid's origin follows from the speed bound, and its cells from the shorter of the two ranges. The frames' checksum covered only the radio's range, and stored bars named no grid.
 

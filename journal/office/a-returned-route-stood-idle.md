@@ -1,6 +1,8 @@
 # A route that had returned stood idle
 
-Entry: new; narrows K146
+Entry: new
+
+This narrows K146.
 
 **Found by** `test_news_is_sent_again_as_soon_as_its_gateway_returns`, after a redraw. A gateway came back in round 241, and its neighbour sent its news in round 272.
 

@@ -17,37 +17,38 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K104's, K105's rest | few copies of a dead stake's readings | `survivor_and_its_keeper` | scarce and jammed radios; no room for spares |
 | K102's rest | cut-off hosts acknowledge | `nothing_that_they_alone_hold` | |
 | K102's rest | a backup from the last 5 s hides a loss | `backups_do_not_hide_what_a_host` | a backup from during a cut |
-| K4 | slow crevasses | `a_short_slow_crevasse_is_found`, `took_a_season_in_rough_flow` | |
-| K6 | a late `cut` | `cannot_be_ranged_is_cut_within` | |
-| K8, K111 | the office's lease | `though_its_news_is_held_up` | |
-| K112 | the office's readings lag | `would_show_a_steady_crevasse` | a late listing; links left open |
+| K4 | slow crevasses | `a_short_slow_crevasse_is_found`, `between_them_shrinks_as_much`, `five_gaps_side_by_side` | |
+| K6's rest | a late `cut` under heavy loss | none | |
+| K8's, K111's rest | the office's lease | `nothing_arrives_from_its_banks` | an overloaded gateway |
+| K146's rest | the office closes | `no_map_of_real_stakes`, `goes_by_a_longer_range_again` | |
 | K11 | a handheld and a slow crevasse | `30_cm_wide` | |
 | K14's rest | a running move on batteries that collide | `are_off_the_map_as_soon` | two or three rounds on mains |
 | new | a wipe just after a gap | none | |
-| K12 | a slipping crack | `slips_fifteen_times` | a crack that runs past its bar's end |
+| K12's rest | a crack that runs past its bar's end | none | |
 | K13 | restarts behind an outage | none | |
 | ice-6 | a new stake on clear ground | `as_soon_as_check_asks` | |
-| new | [a thin record shows a vanished stake late](../engines/a-thin-record-shows-a-vanished-stake-late.md) | `judged_alike_from_under_half` | stakes that never slept |
 | K16 | a shared offset on thin ground | `mislead_nobody_on_thin_ground` | |
 | K17's rest | a small shared offset is seen late | `seen_before_the_first_map_opens` | one that is never seen |
 | K18 | a district of wrong receivers | `before_the_sound_ones_are_switched_on` | |
-| K19 | a wrong receiver among few | `only_two_receivers_misleads_nobody` | three or four |
-| K20 | few links, all wrong | `regions_hold_in_a_district_whose_few_links` | a receiver's own links |
+| K19 | a wrong receiver among few | `only_two_receivers_misleads_nobody`, `one_receiver_of_four` | |
+| new | all receivers but one are wrong | `all_receivers_but_one_have` | |
+| K20 | few links | `regions_hold_in_a_district_whose_few_links`, `folded-district` | a receiver's own links |
 | known-202's rest | a storm before the fixes show the speed | `before_the_fixes_have_shown` | |
-| K21 | a traverse bends | none | |
-| A4 | receivers that are far poorer than the default | `all_receivers_scatter_by_4_m` | |
-| K22's rest | a group that is carried off in an outage | `in_an_outage_with_most_of_its_receivers` | |
+| K21 | a traverse bends | `happen_to_bend_it_one_way` | |
+| A4's rest | poor receivers, before their second fixes | `from_the_first_fixes` | |
+| K22's rest | a group that is carried off in an outage | `takes_all_its_anchors_along` | |
+| new | sound ground closes in an outage of GPS | `though_an_outage_of_gps_goes_on`, `carried_off_during_an_outage` | |
+| new | a parted block is wiped; a narrow gap closes stakes | `does_not_take_its_old_place_again`, `carries_receivers_along` | |
 | K23 | late `moved` | `on_few_links_is_named` | |
-| K25, K118 | misdated readings | `misdated_far_from_receivers` | under two receivers that give the date |
+| K25's, K118's rest | misdated readings | none | |
 | P94 | an age that errs old | `not_much_too_old` | |
 | K113 | one key, two readings | `all_who_recorded_it_lost_their_disks` | |
 | K36, K121 | unnamed surveys, in hand-written or older files | `another_ranging_address` | |
-| K126's rest | a backup revives inspections of 0.9.0 | `removed_with_its_folder` | |
 | K27's rest | false crevasses at brinks, behind groups and on rough ice | none | |
-| the rest of page-4, page-5 and K123 | rates, false lines, exit codes | none | |
+| the rest of page-4 and page-5 | rates, false lines | none | |
 | K24 | no `lost` | `vanishes_from_a_crowd` | five together |
-| K124 | a host without its folder | `a_replacement_repeats_no_row` | flat stakes, once `--data` is lost too |
-| K128 | a log's row under two ids | none | |
+| K124 | a host without its folder | `a_replacement_repeats_no_row`, `lost_both_its_folders` | |
+| K128's rest | a log's row under two ids | `no_row_of_a_field_log_again` | real stakes |
 | K122 | `plan` is too hopeful | `foresees_its_stakes_own_share` | |
 | K127's rest | a mistyped position; a scenario's own outline | `mistyped_to_500_m`, `nothing_tells_apart` | |
 | new | a field log's clear ground; a slab that tilts | `a_field_logs_last_row`, `a_slab_that_tilts` | |
@@ -55,15 +56,15 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K33, K133 | no secret, or a stolen one | `without_a_secret_is_refused`, `though_its_only_beacon_lies` | receipts on air |
 | K35, K136 | nothing is encrypted | `a_listener_cannot_read` | unauthenticated ranging |
 | K29 | a season's storm | none | |
-| K129's rest | a log's three copies only grow | none | |
-| K130's rest | `run` on a full disk | none | |
-| K43, K137 | a second head start, in a run | `budget_outlasts_the_loss_of_both` | |
+| K129's rest | a log's three copies only grow | `a_collection_frees_room` | |
+| K130's rest | an I/O error as disks are copied | none | |
+| K43's, K137's rest | a second head start, in a run | `very_early_and_late_in_the_first_hour` | |
 | ice-8 | both copies of a notice are lost | `loses_every_copy_of_its_notice` | |
 | K44, K138 | a radio without `ANSWERED`, with a hand-written or older file | none | |
-| K37, K39, K40, K41 | `recovery` | `test_recovery_misses`, `of_instruments_too`, `with_live_altimeters_such_ground`, `test_audit`, `under_a_metre_beside_a_flat_battery` | |
+| K37, K39, K40, K41 | `recovery` | `test_recovery_misses`, `of_instruments_too`, `with_live_altimeters_such_ground` | a flat battery, whose cases pass since a redraw |
 | K38, K141 | `recovery` at full size | none | |
 | K45 | short rounds in a partition | `partition_with_short_rounds` | |
-| K46 | a field of crevasses | `a_field_of_crevasses_is_found`, `between_two_listed_ones` | widths in a field |
+| K46 | a field of crevasses | `a_field_of_crevasses_is_found`, `a_gap_in_every_lane` | |
 | K139 | batteries miss the season | `would_last_a_season` | |
 | K140 | a gateway's capacity | none | |
 | K47, K142 | missed targets | `under_four_mib` | all but memory |
@@ -71,22 +72,22 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K30 | fixed altitudes | `an_even_slope_of_3_degrees` | |
 | K42 | a block that slipped | `widens_too_and_reopens` | |
 | K48 | a moving handheld | `on_a_snowmobile` | |
-| K49, K50 | a handheld shows little | `a_hectare_is_clear_beside` | |
+| K49, K50 | a handheld shows little | `a_hectare_is_clear_beside`, `a_gap_that_ends_all_ranging` | |
 | K51, K151 | handhelds and inspections; stored outlines | none | |
 | K52 | false `opening` | `seldom_raises_the_whole_detector`, `at_the_edge_leave_no_gap`, `raise_no_opening` | |
-| K53 | false `cut` | `collide_at_three_appointments` | lost frames on calm batteries, whose case passes since a redraw |
+| K53's rest | false `cut` | none | |
 | K54 | false `lost` | `a_storm_names_no_stake` | |
 | K55 | false `moved` | `peers_are_moved_while_running` | |
 | K56 | few receivers | `no_more_doubt_than_many`, `on_one_link_still_counts`, `when_ranges_end`, `the_real_mesh` | |
 | K57 | two wrong receivers | `two_receivers_of_eight` | |
-| K58 | heavy loss closes ground | `keeps_its_place_at_90_percent_loss` | a storm's district |
-| K61 | shear and surges | `stays_open_with_hourly_rounds`, `after_their_ice_slipped`, `a_frozen_receiver_is_named`, `dies_before_a_surge` | |
-| K59, K145 | slow reopening | `the_restart_at_a_change`, `with_a_tight_net` | |
-| K60 | radios that come right | `wrong_from_the_start_and_came_right` | |
+| K58 | heavy loss closes ground | `keeps_its_place_at_90_percent_loss`, `heavy_loss_does_not_pass` | a storm's district |
+| K61 | shear and surges | `after_their_ice_slipped`, `dies_before_a_surge` | hourly rounds, whose case passes since a redraw |
+| K59, K145 | slow reopening | `with_a_tight_net` | a change of settings, whose case passes since a redraw |
+| K60 | radios that come right | `wrong_from_the_start_and_came_right`, `the_ground_opens_again` | |
 | K62 | scarce radios | `on_800_bytes_an_hour`, `an_unusual_data_sheet`, `short_of_bytes_keeps`, `budget_is_lean` | |
 | K63 | loose lobes | `a_ridge_keeps_both_images` | |
 | K143 | all keys wait | `one_host_of_twelve_does_not_survive` | 1,000 hosts |
-| K144, K147 | refusals that never end | none | |
+| K144, K147 | refusals that never end | `a_record_opens_again`, `no_doubt_after_two_machines`, `a_folder_that_was_restored` | `acks/` of 0.9.0 |
 | K148, K150 | late submissions | `six_submissions_in_20_rounds` | an overloaded host |
 
 ## Cases that did not show their bug

@@ -479,10 +479,9 @@ def test_the_budget_outlasts_the_loss_of_both_disk_and_clock(tmp_path, first_rou
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it spends before any receiver has shown the hour")
-def test_it_does_so_very_early_and_late_in_the_first_hour(tmp_path):
-    for first_round in 3, 56:
-        (folder := tmp_path / str(first_round)).mkdir()
-        assert lose_disk_and_clock(folder, first_round)["budget"].holds
+@pytest.mark.parametrize("first_round", [3, 56])
+def test_it_does_so_very_early_and_late_in_the_first_hour(tmp_path, first_round):
+    assert lose_disk_and_clock(tmp_path, first_round)["budget"].holds
 
 
 def test_the_debt_of_a_false_start_outlasts_another_change_of_time():

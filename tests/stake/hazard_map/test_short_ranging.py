@@ -23,7 +23,7 @@ def test_a_gap_that_ends_all_ranging_is_barred_though_frames_still_cross_it(tmp_
     assert not any(clear.intersection(LINE).length for clear in glacier.clear(3.1))
     before, after = (each.ground().clear for each in Survey([glacier.run]).moments([2.6 * HOUR_S, 3.1 * HOUR_S]))
     assert before.intersection(LINE).length > 200 and not after.intersects(shapely.box(189, 0, 200, 220))
-    assert glacier.clear(3.1)[-1].area > 5_000
+    assert glacier.clear(3.1)[-1].area > 8_000
     expect_failure(request, "the far bank has no place, so ground is barred round each stake that hears it")
     glacier.assert_barred_from(3.1)
 

@@ -152,6 +152,7 @@ def test_heavy_loss_does_not_pass_for_a_group_that_was_carried_away(tmp_path, re
     run_sim(load_scenario(survey(Layout(100, 5, 3), 90, fault=[loss]).write(tmp_path)), tmp_path / "run", 1)
     scores = check_runs(tmp_path / "run", central=False).scores
     assert not scores.misleading.any()
+    assert scores.usable[50:].mean() > 0.75
     expect_failure(request, "at 90% loss, a district can close as if it were cut off")
     assert scores.usable[50:].mean() > 0.9
 

@@ -64,13 +64,15 @@ def test_two_receivers_that_stop_as_they_are_carried_along_do_not_keep_their_gro
     assert all(map(carry(net, GROUP).covered, GROUP))
 
 
-def test_receivers_that_are_carried_off_during_an_outage_do_not_keep_their_group_open():
+def test_receivers_that_are_carried_off_during_an_outage_do_not_keep_their_group_open(request):
     net = Net(grid(7), gps=(*RECEIVERS, "0,2", "0,4")).run(45)
     net.gps = set()
     assert all(map(carry(net.run(40), GROUP).covered, GROUP))
     assert all(map(net.covered, net.places))
-    net.gps = set(RECEIVERS)
+    was_open, net.gps = all(map(net.is_open, RECEIVERS)), set(RECEIVERS)
     assert all(map(net.run(15).is_open, RECEIVERS))
+    expect_failure(request, "the side that stays hears what the group does, and closes too")
+    assert was_open
 
 
 @pytest.mark.parametrize("rounds", [30, 43])

@@ -86,9 +86,10 @@ def test_a_handheld_gets_its_map_from_sleeping_stakes_within_ten_rounds(tmp_path
     clear = shapely.from_wkb(pq.read_table(run.out / "handhelds").sort_by("t_s")["clear"][-1].as_py())
     shown = sum(shapely.contains_xy(clear, z.real, z.imag) for z in PLACES.values())
     assert shown >= 12
-    pulsed = (
+    pulsed = [
         [each.round for each in wakes if each.round > 201 and each.output.payloads] for wakes in run.wakes.values()
-    )
+    ]
+    assert sum(len(rounds) > 1 for rounds in pulsed) >= shown
     assert sum(later - first > 2 for rounds in pulsed for first, later in pairwise(rounds)) == 0
 
 
