@@ -1,6 +1,8 @@
 # A key whose recorders were all lost was granted again
 
-Entry: K113
+Entry: new
+
+This narrows K113, which stays open.
 
 **Found by** an independent tester (a model). Three of a key's five homes granted it while two were away, and then lost their disks. The key was granted to a second reading.
 
