@@ -9,4 +9,6 @@ Entry: new
 **Fix.** A submission is left out, and named, if only its asker has it, every file marks it unconfirmed, and the folders show that nothing confirmed is missing.
 The mark alone would not do: the reading may have been confirmed just after the backup, which may now be its last copy. So if there is any doubt, the row stays, and the exit code is 1 already.
 
-**Test.** `a_backup_revives_no_submission_that_was_only_on_offer`.
+**The first form lost a reading.** It looked in `acks/`, `collected/` and the other disks, but not in the hosts' logs. Another such tester lost the host's record and the other end's disk, and `readings` left a confirmed submission out with exit 0. The logs now count too.
+
+**Tests.** The last two of `tests/record/test_accounting.py`.

@@ -195,3 +195,16 @@ def test_a_backup_revives_no_submission_that_was_only_on_offer_unless_it_may_hav
     assert bool(found.doubts) != is_whole
     assert marks.keys() - listed(found) == ({"refused"} if is_whole else set())
     assert any("'refused'" in note for note in found.notes) == is_whole
+
+
+def test_a_submission_that_was_on_offer_at_a_backup_is_listed_if_a_log_has_it(hosts):
+    backup, ends = hosts.back_up(0), (address("s0"), address("s1"))
+    hosts.run(ALL)
+    hosts.run(ALL)
+    hosts.end(ALL, is_clean=True)
+    hosts.lose(0, "record")
+    offer = Entry(ends[1], Reading(*ends, 120, 40.0, "0 at 120"), True)
+    (disk := SqliteDisk(disk_path(backup / "disks", "s0"))).commit(Changes(enter=[offer]))
+    disk.close()
+    (backup / "hosts" / "0.stakes.json").write_text(json.dumps(["s0", "s1"]))
+    assert hosts.verdict(backup) == "whole"

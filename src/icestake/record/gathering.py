@@ -87,7 +87,7 @@ def _gather(runs: Sequence[Path]) -> Gathered:
         notes.append(f"{wiped:,} acknowledged readings are in no row, since the scenario's faults wiped both ends.")
     if lost := _count(unheld.filter(~is_wiped)):
         doubts.append(f"{lost:,} acknowledged readings are on no disk that was read")
-    if not doubts and len(offers := open_offers(on_disks, [acks, collected], holdings.found)):
+    if not doubts and len(offers := open_offers(on_disks, [acks, collected, holdings.logged], holdings.found)):
         on_disks = not_in(on_disks, offers)
         keys = ", ".join(map(repr, offers["reading"][:_MOST_NAMED].to_pylist())) + ", ..." * (len(offers) > _MOST_NAMED)
         notes.append(f"{len(offers):,} submissions that only one end had, and nobody confirmed, are left out: {keys}.")

@@ -94,6 +94,7 @@ class Holdings(NamedTuple):
     strangers: pa.Table  # `HELD`: what is on the disks of stakes that were not asked for, by their addresses
     found: list[Copies]  # in each folder
     lives: dict[Name, LoggedLife]  # of which some log was found
+    logged: pa.Table = HELD.empty_table()  # every reading that is in a host's log
 
 
 def dump_disks(run: Path, name: str, disks: Iterable[Contents | Path]) -> None:
@@ -147,11 +148,12 @@ def read_holdings(
     own = [_own_disks(each, _read_dumps(each.dumps, damage), each.files, each.set_aside, problems) for each in found]
     backups = pa.concat_tables([_read_dumps([path for each in found for path in each.backups], damage), backups])
     holdings = _holdings(own, backups, names, problems, found)
-    return holdings._replace(only_logged=not_in(_united(logged, names)[0], holdings.table), lives=lives)
+    logged = _united(logged, names)[0]
+    return holdings._replace(only_logged=not_in(logged, holdings.table), lives=lives, logged=logged)
 
 
 def holdings_in_parts(runs: Sequence[Path], ids: Sequence[str]) -> Iterator[Holdings]:
-    """What `read_holdings` gives, but for `only_logged` and `lives`, of a few stakes at a time.
+    """What `read_holdings` gives, but for the logs' own readings and lives, of a few stakes at a time.
 
     Each part has all the problems so far.
     """
