@@ -81,7 +81,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K56 | few receivers | `no_more_doubt_than_many`, `on_one_link_still_counts`, `when_ranges_end`, `the_real_mesh` | |
 | K57 | two wrong receivers | `two_receivers_of_eight` | |
 | K58 | heavy loss closes ground | `keeps_its_place_at_90_percent_loss`, `heavy_loss_does_not_pass` | a storm's district |
-| K61 | shear and surges | `after_their_ice_slipped`, `dies_before_a_surge` | hourly rounds, whose case passes since a redraw |
+| K61 | shear and surges | `after_their_ice_slipped`, `a_frozen_receiver_is_named`, `dies_before_a_surge` | hourly rounds, whose case passes since a redraw |
 | K59, K145 | slow reopening | `with_a_tight_net` | a change of settings, whose case passes since a redraw |
 | K60 | radios that come right | `wrong_from_the_start_and_came_right`, `the_ground_opens_again` | |
 | K62 | scarce radios | `on_800_bytes_an_hour`, `an_unusual_data_sheet`, `short_of_bytes_keeps`, `budget_is_lean` | |

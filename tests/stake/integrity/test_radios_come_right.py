@@ -26,6 +26,7 @@ def test_the_ground_opens_again(tmp_path, request, first, rounds, restart):
     assert report.promises["honest"].holds, report.text()
     assert "moved" not in report.run.record.table("alarms")["kind"].to_pylist()
     if not first:
+        assert report.scores.usable[-1].mean() >= 0.65
         expect_failure(request, "radios that were wrong when planted can leave a quarter closed an hour later")
     assert report.scores.usable[-1].mean() >= 0.8
 
