@@ -10,6 +10,6 @@ Entry: new
 
 Rejected without a trial: a shared lock for every reader, since a paused one would stop all imports; open files, since a season has about 700 parts; and memory maps, which crash if `cp` shortens a file.
 
-**Cost.** A reader holds the office's compressed parts in memory, and waits while an import writes. From its fourth try it keeps writers out as it opens the folder.
+**Cost.** A reader holds the office's compressed parts in memory, and waits while an import writes. From its fourth try it keeps writers out as it opens the folder, [for a second at most](a-paused-reader-stalled-the-office.md).
 
 **Test:** `tests/office/test_readers.py`. With two reading processes and 25 imports, each of 1,939 reads gave the state after a whole import.

@@ -2,6 +2,7 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from threading import Event
 
 import pytest
 
@@ -60,3 +61,21 @@ def test_a_paused_import_does_not_hang_a_reader(desk, monkeypatch):
     monkeypatch.setattr(office_moment, "STALLED_S", 0.3)
     with locked(desk.root / "office"):
         assert seen(open_run(desk.root / "office"))[1] == 3
+
+
+def test_a_paused_reader_does_not_hang_an_import(desk, monkeypatch):
+    stamps, is_paused, goes_on = office_moment._stamps, Event(), Event()
+
+    def paused(office):
+        is_paused.set()
+        goes_on.wait()
+        return stamps(office)
+
+    monkeypatch.setattr(office_moment, "_stamps", paused)
+    with ThreadPoolExecutor() as pool:
+        reader = pool.submit(lambda: seen(open_run(desk.root / "office")))
+        try:
+            assert is_paused.wait(60) and pool.submit(desk.take, "second").result(60).exit_code == 0
+        finally:
+            goes_on.set()
+        assert reader.result()[:2] == (LATER_S, 5)

@@ -2,12 +2,14 @@
 
 import fcntl
 import json
+import time
 import tomllib
 import zlib
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from pathlib import Path
+from typing import BinaryIO
 
 import numpy as np
 import tomli_w
@@ -18,6 +20,7 @@ from icestake.office.belonging import gains_a_name
 from icestake.office.intake import TABLES
 from icestake.office.tables import Tables
 from icestake.record.office_parts import (
+    BUSY_FILE,
     ENGINE,
     FORMAT,
     LOCK_FILE,
@@ -34,6 +37,7 @@ from icestake.world.tables import stakes_csv
 
 _UNNAMED_FILE = "was-unnamed.txt"  # what the survey was called before it had a name
 _NAMED_FILE = "named.txt"  # there once a source has borne out the name that it gained
+_PATIENCE_S, _POLL_S = 1.0, 0.01  # of a writer, with a reader
 _TRUTH = "seed", "fault", "collection", "handheld", "crevasse"  # keys of a scenario that an office cannot know
 
 
@@ -97,9 +101,23 @@ def locked(out: Path) -> Iterator[None]:
         make_folder(out)
         with (out / LOCK_FILE).open("ab") as file:
             fcntl.flock(file, fcntl.LOCK_EX)
-            yield
+            with _busy_sign(out / BUSY_FILE):
+                yield
     except OSError as error:
         raise UserError(f"cannot write in {out}: {error.strerror or error}") from error
+
+
+def _busy_sign(path: Path) -> BinaryIO:
+    """Locked, for readers to see. One that keeps it too long, as when paused, is left holding a removed file."""
+    while True:
+        file, until_s = path.open("ab"), time.monotonic() + _PATIENCE_S
+        while time.monotonic() < until_s:
+            with suppress(BlockingIOError):
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                return file
+            time.sleep(_POLL_S)
+        file.close()
+        path.unlink(missing_ok=True)
 
 
 def _refuse_other(out: Path, scenario: Scenario) -> None:

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import BinaryIO, TypeVar
 
 from icestake.errors import LaterError, UserError
-from icestake.record.office_parts import LIST_FILE, LOCK_FILE, is_office
+from icestake.record.office_parts import BUSY_FILE, LIST_FILE, is_office
 from icestake.world.run_folder import RUN_FILE, SCENARIO_FOLDER
 
 STALLED_S = 10.0  # a writer that changes no file for so long is not waited for
@@ -22,14 +22,14 @@ _Read = TypeVar("_Read")
 def at_one_moment(runs: Sequence[Path], read: Callable[[], _Read]) -> _Read:
     """Calls `read` between two writers, and again if a file changed meanwhile. Other runs only grow, and need neither.
 
-    The first tries keep no writer out, so that a reader that is paused cannot hold up the imports.
+    The later tries ask the next writer to wait, which it does for a moment at most.
     """
     offices = [run for run in runs if is_office(run)]
     for tries in range(_TRIES):
         with ExitStack() as locks:
             for office in offices:
                 with suppress(OSError):  # a copy may lack the file, or lie where nothing can be locked
-                    _await_writer(office, locks.enter_context((office / LOCK_FILE).open("rb")))
+                    _await_writer(office, locks.enter_context((office / BUSY_FILE).open("rb")))
             before = list(map(_stamps, offices))
             if tries < _FREE_TRIES:
                 locks.close()
