@@ -80,14 +80,14 @@ def test_a_trial_that_keeps_up_with_the_gateways_for_hours_gives_no_receipts(des
 
 
 @either_fleet
-def test_a_folder_of_0_9_0_that_keeps_up_with_the_gateways_for_an_hour_is_the_office_if_none_is_named(desk, gateway):
+def test_a_folder_of_0_9_0_gives_no_receipts_until_it_takes_over(desk, gateway):
     desk.take(desk.listing("crew.csv", some(0, 1)))
     about, codes = json.loads((path := desk.root / "office" / "run.json").read_text()), []
     path.write_text(json.dumps({key: about[key] for key in ("version", "scenario", "digest", "engine", "is_real")}))
-    for minute in range(0, 50, 5):
+    for minute in range(0, 120, 10):
         codes += arrive(gateway, minute, 9000.0 + 60 * minute)
         assert "may be a trial" in desk.take("west").output and gateway.new_receipts() == []
-    assert desk.take("west").exit_code == 0 and gateway.new_receipts() == codes
+    assert desk.take("west", more=["--take-over"]).exit_code == 0 and gateway.new_receipts() == codes
 
 
 @pytest.mark.parametrize("source", ["west", "crew.csv"])

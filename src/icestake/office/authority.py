@@ -7,7 +7,6 @@ nor a new one in its place.
 import json
 import secrets
 from collections.abc import Iterable
-from contextlib import suppress
 from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -15,25 +14,15 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from icestake.errors import UserError
 from icestake.files import write_whole
 from icestake.office.spool import Arrival
-from icestake.record.office_parts import is_office
 from icestake.stake.uplink.parcels import code_of, sender_of
 from icestake.stake.uplink.seals import sealed, stake_key
-from icestake.world.run_folder import read_run
 
 KEY_FILE, CLAIM_FILE = "office.key", "office.json"  # in the fleet's folder
-_TOKEN_FILE, _SERVED_FILE = "token.txt", "served.txt"
-_QUARTER_S, _LEAST_QUARTERS = 900.0, 4
+_TOKEN_FILE = "token.txt"
 
 
 class NotTheOfficeError(Exception):
     """Its message says why the folder gives no receipts."""
-
-
-def note_earlier_release(out: Path) -> None:
-    """Before the folder is upgraded. Release 0.9.0 named no office, so its loop may run without `--take-over`."""
-    with suppress(UserError, OSError):  # opening the folder says what is wrong
-        if is_office(out) and "format" not in read_run(out):
-            write_whole(out / _SERVED_FILE, b"")
 
 
 def with_seals(codes: Iterable[bytes], arrivals: Iterable[Arrival], key: Ed25519PrivateKey) -> list[bytes]:
@@ -53,8 +42,6 @@ def private_key(path: Path, public: str) -> Ed25519PrivateKey:
 
 
 class Authority:
-    """A fleet whose office nobody has named takes a folder of release 0.9.0 that keeps up with it for an hour."""
-
     def __init__(self, scenario: Path, out: Path) -> None:
         self._key, self._out = scenario.with_name(KEY_FILE), out
         # Without a key, the folder is no fleet's own, and may hold other surveys' scenarios.
@@ -69,28 +56,16 @@ class Authority:
         except OSError as error:
             raise UserError(f"cannot keep the office's name in {self._claim}: {error.strerror}") from error
 
-    def note_import(self, newest_s: float) -> None:
-        """Takes the time at which an import's newest parcel reached its gateway."""
-        if not self._claim.exists() and (self._out / _SERVED_FILE).exists():
-            quarters = self._quarters() | {f"{newest_s // _QUARTER_S:.0f}"}
-            write_whole(self._out / _SERVED_FILE, "\n".join(sorted(quarters)).encode())
-
     def key_for(self, public: str | None) -> Ed25519PrivateKey | None:
         """The key that signs receipts for a gateway that has this public one, if this folder may give any."""
         key = private_key(self._key, public) if public else None
         if not self._claim.exists():
-            if len(self._quarters()) < _LEAST_QUARTERS:
-                raise NotTheOfficeError("it may be a trial. If it is the fleet's office, add --take-over")
-            self.take_over()
+            raise NotTheOfficeError("it may be a trial. If it is the fleet's office, add --take-over")
         if not self._is_named():
             raise NotTheOfficeError(
                 f"{self._claim} names another as the fleet's office. To make it this one, add --take-over"
             )
         return key
-
-    def _quarters(self) -> set[str]:
-        path = self._out / _SERVED_FILE
-        return set(path.read_text("ascii", "replace").split()) if path.exists() else set()
 
     def _is_named(self) -> bool:
         return self._claim.exists() and (self._out / _TOKEN_FILE).exists() and self._claim.read_bytes() == self._name()

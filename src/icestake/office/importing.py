@@ -16,7 +16,7 @@ from tqdm import tqdm
 from icestake.errors import UserError, noted_in
 from icestake.files import listed, readable_bytes, write_whole
 from icestake.office import spool
-from icestake.office.authority import Authority, NotTheOfficeError, note_earlier_release, with_seals
+from icestake.office.authority import Authority, NotTheOfficeError, with_seals
 from icestake.office.belonging import Belonging
 from icestake.office.fetched import read_crew_list, read_host_log, read_saved_disks, read_stake_disk
 from icestake.office.folder import adding, locked, open_office, settle_name, was_unnamed
@@ -52,7 +52,6 @@ def import_sources(
     """
     problems: list[str] = []
     found = find_sources([*sources, *ours], out, problems)
-    note_earlier_release(out)
     open_office(out, scenario)
     work = _Import(scenario, out, problems, {path.resolve() for _, path in find_sources(ours, out, [])})
     if takes_over:
@@ -66,9 +65,6 @@ def import_sources(
     work.commit()
     with noted_in(problems):
         work.name_open_offers()
-    if work.newest_s > -math.inf:
-        with locked(out):
-            work.authority.note_import(work.newest_s)
     problems += shortfalls(out, work.counts).values()
     return Imported(work.files, work.receipts, list(dict.fromkeys(problems)), list(work.notes), work.offices)
 
@@ -81,7 +77,7 @@ class _Import:
         self.notes: dict[str, None] = {}
         self.offices: list[Path] = []
         self._done, self.counts = _done(out)
-        self.authority, self.newest_s = Authority(Path(scenario.name).resolve(), out), -math.inf  # at a gateway
+        self.authority = Authority(Path(scenario.name).resolve(), out)
         self._is_real, self._was_unnamed = False, was_unnamed(out)
         self._due: dict[Path, tuple[int, bytes]] = {}  # receipts: their count and their text
         self._givers: list[tuple[Path, list[Reading]]] = []  # of the intake's readings
@@ -196,8 +192,7 @@ class _Import:
         codes += self.intake.answer_audits(self._out)
         text = b""
         try:
-            if times_s := [each.received_s for each in arrivals if each.received_s is not None]:
-                self.newest_s = max(self.newest_s, *(t_s for t_s in times_s if t_s <= latest_s), -math.inf)
+            if any(each.received_s is not None for each in arrivals):
                 key = self.authority.key_for(label.office_key)
                 text = spool.receipts_text(with_seals(codes, arrivals, key) if key else codes, key)
                 self._due[path] = len(codes), text
