@@ -24,3 +24,11 @@ Such a trial still became the office. Now only a folder that 0.9.0 began can do 
 **Cost.** A new folder gives no receipts until it gets `--take-over`, and says so in every import.
 
 **Test.** `keeps_up_with_the_gateways_for_hours`.
+
+## A trial that 0.9.0 began
+
+It could still become the office, and so could a copy of 0.9.0's office. Now no folder does without `--take-over`.
+
+**Cost.** A loop that was written for 0.9.0 needs that option once. Until then each import says so, and the stakes keep their readings.
+
+**Test.** `gives_no_receipts_until_it_takes_over`.

@@ -452,12 +452,12 @@ def test_a_fast_clock_takes_no_notice_early_though_the_data_folder_is_lost_too(f
     assert converse(clock, 3, Updates(load, clock, spare=tmp_path / "etc", doubts_clock=True)) == [{}]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the office has one data sheet for a whole season")
-def test_the_office_goes_by_a_longer_range_again_once_stakes_do(fleet, monkeypatch):
+def test_the_office_goes_by_a_longer_range_again_once_stakes_do(fleet, monkeypatch, request):
     clock = Clock()
     monkeypatch.setattr("icestake.fleet.settings.Clock", lambda *_: clock)
     for clock.t_s, changes in (1e5, ["ranging.range_m=70"]), (3e5, ["ranging.range_m=90"]), (5e5, []):
-        settings(fleet, *changes)
+        assert settings(fleet, *changes, "--collected").exit_code == 0
+    expect_failure(request, "the office has one data sheet for a whole season")
     assert offices(fleet)[-1] == 90
 
 
@@ -466,3 +466,23 @@ def test_a_handheld_that_was_off_at_a_change_starts_on_the_new_speed_bound(fleet
     load, clock = partial(load_config, fleet / "handheld.toml", model=HandheldFile), Clock()
     for clock.t_s, bound in (0.0, 3), (3 * 86400.0, 6):
         assert Updates(load, clock).config.told.sheet.terrain.max_speed_m_per_day == bound
+
+
+@pytest.mark.parametrize(("heard_rounds", "is_listed"), [(10, False), (180, True)])
+def test_a_neighbour_that_differed_briefly_is_not_listed_for_hours_after_its_link_fails(fleet, heard_rounds, is_listed):
+    (load, other), clock = two_stakes(fleet), Clock()
+    clock.t_s = 3 * 86400.0
+    own, behind = Updates(load, clock, [fleet]), Updates(other, clock)
+    for _ in range(heard_rounds):
+        converse(clock, 1, own)
+        own.sift([Frame(clock.t_s, payload) for payload in behind.speak(lambda _: True)])
+        assert own.report()["settings"]["differing"]
+    converse(clock, 61, own)
+    assert bool(own.report()["settings"]["differing"]) == is_listed
+
+
+def test_a_lone_stake_that_was_off_at_a_change_starts_on_the_new_speed_bound(fleet, request):
+    clock, late = rebooted(fleet, two_stakes(fleet)[0], 3 * 86400.0)
+    converse(clock, 10, late)
+    expect_failure(request, "it cannot tell its downtime from a clock that is ahead")
+    assert late.config.told.sheet.terrain.max_speed_m_per_day == 6

@@ -14,7 +14,7 @@ from icestake.office.belonging import Belonging
 from icestake.stake.ledger.disk import DERIVED_ID, reading_id
 from icestake.stake.ports import Reading, address
 from icestake.storage.ack_log import stretches, without_notes
-from icestake.storage.fetched_disk import read_fetched
+from icestake.storage.fetched_disk import is_begun, read_fetched
 from icestake.storage.holdings import read_dump
 from icestake.storage.lists import read_list
 from icestake.world.scenario import Scenario
@@ -41,7 +41,7 @@ def read_stake_disk(
     readings, marks, problem, offers = read_fetched(path)
     for theirs in (surveys := surveys_of(marks, scenario.survey)):
         belonging.refuse_other(path, theirs)
-    if not (surveys or readings or offers):
+    if not (surveys or readings or offers) and (problem or not is_begun(path)):
         raise UserError(f"{path} gives no readings and no survey ({problem or 'was its -wal file left behind?'})")
     if not surveys:
         belonging.refuse_unmarked(path, f" that can be read ({problem})" if problem else "")

@@ -67,6 +67,11 @@ def read_fetched(path: Path) -> Fetched:
     return Fetched(firm, surveys, problem and problem.replace(str(copy), str(path)), sorted(offers))
 
 
+def is_begun(path: Path) -> bool:
+    """Whether it has a commit. A young disk has none without its log."""
+    return any(wal.with_whole_log(path, log_of(path))[_USER_VERSION])
+
+
 def offers_among(entries: list[Entry], owner: int) -> set[Reading]:
     return {each.reading for each in entries if each.reading.key and each.is_asked_by(owner)} - _firm(entries, owner)
 

@@ -34,6 +34,7 @@ class Neighbour(NamedTuple):
     release: int
     settings: int
     clock_s: float  # as it was heard
+    differed_s: float  # since when, by the timer, all its adverts have differed from this radio's
 
 
 def digest(text: str) -> int:
@@ -80,8 +81,11 @@ class Trickle:
         elif count and rank == self.notice.rank:
             self._asked.discard(place)
         elif not count and len(body) == _ADVERT.size:
-            sender, *running = _ADVERT.unpack(body)
-            self.neighbours[int.from_bytes(sender)] = Neighbour(t_s, number, *running)
+            sender, release, settings, clock_s = _ADVERT.unpack(body)
+            before = self.neighbours.get(address := int.from_bytes(sender))
+            since_s = min(before.differed_s, t_s) if before else t_s
+            differed_s = math.inf if (release, settings) == self.running else since_s
+            self.neighbours[address] = Neighbour(t_s, number, release, settings, clock_s, differed_s)
             if len(self.neighbours) > MOST_NEIGHBOURS:
                 del self.neighbours[next(iter(self.neighbours))]
             if rank < self.notice.rank and t_s >= self._answered_s + REPEAT_ROUNDS * self._round_s:
@@ -122,6 +126,10 @@ class Trickle:
     def memory_s(self) -> float:
         """A neighbour that is unheard for so long is gone."""
         return FORGET_INTERVALS * self._longest_s
+
+    def is_outdated(self, neighbour: Neighbour, t_s: float) -> bool:
+        """Whether it differed only briefly, as while it caught up, and its next advert is overdue."""
+        return neighbour.heard_s - neighbour.differed_s < self._longest_s < t_s - neighbour.heard_s
 
     def clocks_s(self, t_s: float) -> list[float]:
         """The neighbours'."""

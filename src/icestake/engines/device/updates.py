@@ -132,6 +132,7 @@ class Updates:
             f"{sender:012x}": "release" if each.release != release else "settings"
             for sender, each in sorted(self._trickle.neighbours.items())
             if (each.release, each.settings) != (release, settings) and not (has_changed and each.clock_s < changed_s)
+            if not self._trickle.is_outdated(each, self._clock.timer_s())
         }
         is_pending = self._agreed_s() < notice.at_s
         pending = {"at_s": notice.at_s, "changes": notice.after} if notice.number and is_pending else None
