@@ -239,6 +239,7 @@ def test_submitted_readings_are_on_both_disks_and_in_the_record_once(live):
         list(pool.map(submit, range(36)))
     taped = [ack["reading"] for ack in acks(live.run) if ack["reading"].startswith("tape")]
     assert sorted(taped) == sorted(f"tape {n}" for n in range(12))
+    client.collect(live.run)  # reading the disks 36 times at once can take over a day of the survey
     assert cli("submit", live.run, "s0", "s1", "-0.5", "--reading", "negative", "--timeout", 120).exit_code == 0
     for other in (("s0", "s1", 7), ("s3", "s4", 40.125)):
         assert "already names another reading" in cli("submit", live.run, *other, "--reading", "tape 0").output
