@@ -37,3 +37,8 @@ history in which it was refused. `test_a_submission_that_returns_with_an_old_dis
 *collect first* after `b`'s restart keeps it in both. That takes three lost disks, and the key and value stay right.
 
 **Tests.** `tests/stake/ledger/test_refusals.py`, `tests/engines/host/emulation/test_stake_handle.py`.
+
+## `readings` ignored a final dump's marks
+
+It read the marks of open offers only from disks' files. So it listed an offer that was only in a dump, and let a backup's mark outweigh a dump's confirmation. It now reads both: `a_final_dump_says_which_submissions`.
+That costs a second pass over the dumps, if some submission is at its asker alone.

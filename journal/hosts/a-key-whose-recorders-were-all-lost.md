@@ -40,3 +40,11 @@ Clearing it once the host itself has caught up would be unsafe: it can do so whi
 **Cost.** Up to 32 small questions a second from that host, until all have answered so. They carry no keys. Asking its own rack too was waste: without racks, a host that rejoined 60 called 59, not 8.
 
 **Tests.** `an_earlier_loss_elsewhere_counts`, `still_says_so_after_a_reboot` and `racks_that_are_lost_one_after_another`. The checker now fails if `unblock` is needed when only one rack has lost votes since all hosts were last well for 5 s.
+
+## An unfinished `unblock` accepted later losses
+
+**Found by** an independent tester (a model), by reading. A host kept the operator's word for life, even if the call exited with 75.
+
+**Fix.** The word counts only if the host has heard all others within 5 s of it. A waiting `unblock` repeats it. The test is `an_unblock_that_did_not_finish`.
+
+**Left.** A key is free again if one recorder loses its disk and the other is retired: `the_other_was_retired` is expected to fail. A fix must count the homes from before the retirement, on every new home and across restarts. An empty host cannot tell how old a retirement is.

@@ -11,6 +11,7 @@ from icestake.record.writer import RecordWriter
 from icestake.stake.ledger.disk import Changes, Entry
 from icestake.stake.ports import Reading, address
 from icestake.storage.ack_log import Ack, Sign, encode, log_files, name_of, sign
+from icestake.storage.holdings import dump_disks
 from icestake.storage.lives import Evidence, LoggedLife, Trace, lost_together
 from icestake.storage.releases import Releases, save_releases
 from icestake.storage.sqlite import SqliteDisk, disk_path
@@ -208,3 +209,20 @@ def test_a_submission_that_was_on_offer_at_a_backup_is_listed_if_a_log_has_it(ho
     disk.close()
     (backup / "hosts" / "0.stakes.json").write_text(json.dumps(["s0", "s1"]))
     assert hosts.verdict(backup) == "whole"
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_a_final_dump_says_which_submissions_were_only_on_offer(hosts, tmp_path, has_backup):
+    def offer(folder, **marks):
+        a, b, disk = address("s0"), address("s1"), SqliteDisk(disk_path(folder, "s0"))
+        disk.commit(Changes(enter=[Entry(b, Reading(a, b, 60, 40.0, key), mark) for key, mark in marks.items()]))
+        disk.close()
+        return disk.path
+
+    offer((backup := hosts.back_up(0)) / "disks", refused=True, confirmed=True)
+    hosts.run(ALL)
+    runs = [backup.with_name(f"run{host}") for host in ALL]
+    dump_disks(runs[0], "host0-0", [offer(tmp_path, refused=True, confirmed=False)])
+    found = gather(runs + [backup] * has_backup)
+    assert not found.doubts
+    assert {"refused", "confirmed"} & set(listed(found)) == {"confirmed"}

@@ -121,10 +121,10 @@ def _run(share: Share) -> None:
             if (out / FINISHED_FILE).exists():
                 log.warning("this host has already finished the run in %s", out)
                 return
-            with_room(partial(recover, out))
+            with_room.from_files(partial(recover, out))
             close_lists(out)
             data = share.data and _data_folder(share, share.data)
-            disks = with_room(partial(disk_folder, out, f"host{share.index}", data))
+            disks = with_room.from_files(partial(disk_folder, out, f"host{share.index}", data))
             if disks != out / DISKS:
                 advice = f"to try a copy of its run on disks of its own, remove {out / DISKS}/host{share.index}.folder"
                 with_room(lambda: locks.enter_context(sole_use(disks, advice)))
@@ -141,7 +141,7 @@ def _run(share: Share) -> None:
                 )
                 is_dumped = True
             finally:
-                with_room(partial(recover, out))
+                with_room.from_files(partial(recover, out))
                 saved_data.save(out, disks, is_dumped)
             with_room.from_memory(partial(write_whole, out / FINISHED_FILE, b""))
     except OSError as error:

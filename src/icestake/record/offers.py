@@ -9,7 +9,7 @@ import pyarrow.compute as pc
 from icestake.stake.ledger.disk import DERIVED_ID
 from icestake.stake.ports import address
 from icestake.storage.copies import Copies
-from icestake.storage.holdings import not_in
+from icestake.storage.holdings import not_in, read_dump
 from icestake.storage.salvage import named_owner
 from icestake.storage.sqlite import sound_entries
 
@@ -27,5 +27,9 @@ def open_offers(on_disks: pa.Table, confirmed: Sequence[pa.Table], found: Sequen
         if (owner := named_owner(path)) is not None and owner in wanted:
             for entry in sound_entries(path, owner):
                 marks[owner, entry.reading.key].add(entry.unconfirmed or entry.is_copy(owner))
+    for path in (path for each in found for path in each.dumps if wanted):
+        for is_open, readings in zip((False, True), read_dump(path, []), strict=True):
+            for reading in readings:
+                marks[reading.a, reading.key].add(is_open)
     names = zip(askers, lone["reading"].to_pylist(), strict=True)
     return lone.filter(pa.array([marks[name] == {True} for name in names], pa.bool_()))

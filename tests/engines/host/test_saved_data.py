@@ -1,18 +1,20 @@
 """What a host does with its run and its `--data` folder between two jobs."""
 
+import errno
+import os
 import shutil
 from contextlib import closing
 
 import pytest
 
-from icestake.engines.host import saved_data
+from icestake.engines.host import disk_full, saved_data
 from icestake.engines.host.replication.recollection import collect_lost_parts, note_part
 from icestake.engines.host.share import Share
 from icestake.stake.ledger.disk import Changes, Entry
 from icestake.stake.ports import Reading, address
 from icestake.storage.collected import read_collected
 from icestake.storage.holdings import disk_folder, dump_disks, read_holdings
-from icestake.storage.sqlite import SqliteDisk, disk_path
+from icestake.storage.sqlite import SqliteDisk, disk_path, sound_entries
 from tests.engines.host.support import line
 from tests.world.support import make
 
@@ -86,3 +88,29 @@ def test_disks_that_were_written_again_after_a_removal_outrank_those_of_the_last
     saved_data.take_back(run, data)
     with closing(SqliteDisk(disk_path(data, "s0"))) as disk:
         assert disk.slot("lost") == b"later"
+
+
+@pytest.mark.parametrize("does_pass", [True, False])
+def test_an_io_error_while_the_disks_are_copied_is_waited_out_but_not_for_ever(tmp_path, monkeypatch, does_pass):
+    def sync(descriptor, sound=os.fsync):
+        if next(fails, not does_pass):
+            raise OSError(errno.EIO, "Input/output error")
+        sound(descriptor)
+
+    (run := tmp_path / "run").mkdir()
+    data, tape = disk_folder(run, "host0", tmp_path / "data"), Reading(address("s0"), address("s1"), 60, 40.0, "tape")
+    (disk := SqliteDisk(disk_path(data, "s1"))).commit(Changes(add=[tape]))
+    disk.close()
+    monkeypatch.setattr(os, "fsync", sync)
+    monkeypatch.setattr(saved_data, "with_room", disk_full._Patience())
+    fails = iter([True, True, False, False, False, True])
+    if does_pass:
+        saved_data.save(run, data, False)
+        disk.path.unlink()
+        fails = iter([True, False, False, True])
+        saved_data.take_back(run, data)
+        assert [each.reading for each in sound_entries(disk.path, tape.b)] == [tape]
+    else:
+        monkeypatch.setattr(disk_full, "MOST_WAIT_S", 0.3)
+        with pytest.raises(OSError, match="Input/output"):
+            saved_data.save(run, data, False)

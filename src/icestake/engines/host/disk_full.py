@@ -30,7 +30,11 @@ class _Patience:
         """For a write that reads no file, so that an I/O error is no bad sector's, and may pass too."""
         return self._repeat(write, (*_OF_ROOM, errno.EIO))
 
-    def _repeat(self, write: Callable[[], _Result], passing: tuple[int, ...]) -> _Result:
+    def from_files(self, write: Callable[[], _Result]) -> _Result:
+        """For a copy. Its I/O error may be a bad sector's, which never passes, so it waits `MOST_WAIT_S` for those."""
+        return self._repeat(write, (*_OF_ROOM, errno.EIO), lasting=errno.EIO)
+
+    def _repeat(self, write: Callable[[], _Result], passing: tuple[int, ...], lasting: int | None = None) -> _Result:
         while True:
             try:
                 result = write()
@@ -41,7 +45,7 @@ class _Patience:
                     since_s = self._full_since_s = time.monotonic()
                     state = "is full; waiting for room" if error.errno in _OF_ROOM else f"fails ({error}); trying again"
                     log.warning("the run's disk %s", state)
-                if self.is_limited and time.monotonic() - since_s > MOST_WAIT_S:
+                if (self.is_limited or error.errno == lasting) and time.monotonic() - since_s > MOST_WAIT_S:
                     raise
                 time.sleep(_RETRY_S)
             else:

@@ -21,8 +21,8 @@ def take_back(out: Path, disks: Path) -> None:
         except OSError as error:
             log.warning("the readings in %s cannot be given back to the stakes: %s", folder, error)
     if disks != out / DISKS:
-        with_room(partial(mark_saved, out, False))
-        with_room(partial(take_back_disks, out / DISKS, disks))
+        with_room.from_files(partial(mark_saved, out, False))
+        with_room.from_files(partial(take_back_disks, out / DISKS, disks))
 
 
 def look_after(out: Path, disks: Path) -> None:
@@ -37,7 +37,7 @@ def save(out: Path, disks: Path, is_dumped: bool) -> None:
     A dump stands for the disks, but those of an earlier stop must not stay beside it as they were.
     """
     if disks != out / DISKS:
-        with_room(partial(copy_logs, disks / LOGS, out / DISKS / LOGS))
+        with_room.from_files(partial(copy_logs, disks / LOGS, out / DISKS / LOGS))
         if not is_dumped or has_disks(out / DISKS):
-            with_room(partial(save_disks, disks, out / DISKS))
-            with_room(partial(mark_saved, out, True))
+            with_room.from_files(partial(save_disks, disks, out / DISKS))
+            with_room.from_files(partial(mark_saved, out, True))

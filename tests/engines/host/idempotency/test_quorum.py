@@ -663,3 +663,63 @@ def test_a_host_that_went_with_another_rack_still_says_so_after_a_reboot(make):
     for index in range(7):
         world.start(index, is_empty=index in homes[:3], is_rebooted=True)
     assert world.claim("k", (homes[4], "a"), steps=300) == [None]
+
+
+def test_an_unblock_that_did_not_finish_accepts_no_later_loss(make):
+    world = make(3)
+    assert world.claim("met", (0, "all")) == [True]
+    world.down = {2}
+    assert world.claim("k", (0, "first")) == [True]
+    world.down = {1}
+    world.start(0, is_empty=True)
+    world.keys[0].accept_loss()
+    assert world.claim("other", (0, "waits"), steps=200) == [None]
+    world.start(1, is_empty=True)
+    world.down = set()
+    assert world.claim("k", (2, "second")) == [None]
+
+
+@pytest.mark.parametrize("then", ["stopped", "power cut", "already stopped"])
+def test_new_keys_are_granted_after_a_chmod_and_a_reboot_of_all(make, tmp_path, request, then):
+    world = make(3)
+    assert world.claim("k", (0, "first")) == [True]
+    if then == "already stopped":
+        for index in range(3):
+            world.keys.pop(index).close()
+    time.sleep(0.2)
+    for path in tmp_path.glob("?/*"):
+        path.chmod(0o664)
+    if then == "power cut":
+        world.claim("none")
+        for each in world.keys.values():
+            each._votes.reseal = lambda: None
+    for index in range(3):
+        world.start(index, is_rebooted=True)
+    assert world.claim("k", (0, "second")) == [False]
+    if then == "already stopped":
+        expect_failure(request, "the files' times are those of a restore in place")
+    assert world.claim("new", (0, "first")) == [True]
+
+
+def test_votes_that_are_restored_under_a_running_host_are_not_sealed_again(make, tmp_path):
+    world = make(3)
+    world.back_up(0)
+    time.sleep(0.2)
+    assert world.claim("k", (0, "first")) == [True]
+    shutil.copytree(tmp_path / "backup0", tmp_path / "0", dirs_exist_ok=True)
+    world.claim("none")
+    world.start(0, is_rebooted=True)
+    assert not world.keys[0].had_own_disk
+
+
+def test_a_key_is_not_granted_again_after_one_who_recorded_it_lost_its_disk_and_the_other_was_retired(make, request):
+    world = make(3)
+    assert world.claim("met", (0, "all")) == [True]
+    world.down = {2}
+    assert world.claim("k", (0, "first")) == [True]
+    world.down = {1}
+    world.start(0, is_empty=True)
+    assert world.claim("k", (2, "second")) == [None]
+    world.retire(1)
+    expect_failure(request, "only a key's present homes are counted as lost")
+    assert world.claim("k", (2, "second")) != [True]

@@ -384,7 +384,8 @@ class EmulatorProcess:
     def _dump(self) -> None:
         for member in self._members.values():
             member.settle()
-        with_room(partial(dump_disks, self._share.out, self._name, [member.path for member in self._members.values()]))
+        disks = [member.path for member in self._members.values()]
+        with_room.from_files(partial(dump_disks, self._share.out, self._name, disks))
         try:
             self.backhaul.close()
         except (UserError, OSError) as error:

@@ -37,6 +37,8 @@ log = logging.getLogger(__name__)
 GRACE_S = 1.0  # how long a majority waits for the other homes, one of which may know an earlier winner
 _SYNC_SHARE = 0.1  # of its time, that a host spends on votes under a flood, since it answers no `ask` meanwhile
 _SYNC_CREDIT_S, _MOST_DELAY_S = 1.0, 0.25  # it saves up that share for so long, and holds a vote back no longer
+_ACCEPTING_S = 5.0  # how long the operator's word waits for this host to hear all others; `unblock` repeats it
+_RESEAL_S = 1.0
 _MOST_CLAIMS = 10_000
 _LEARNT_AT_ONCE = _SCANNED_AT_ONCE = 400
 _MESSAGE = struct.Struct("<16s16s16s?")  # digests of the key, the claimed reading and the one voted for; whether it won
@@ -95,6 +97,7 @@ class Keys:
         self._granted: Winners = []  # to this host's clients since then, by other homes
         self._is_sharing, self._sync_due_s = False, -math.inf
         self._is_loss_accepted = self._has_warned = False
+        self._accepts_until_s = self._reseal_due_s = -math.inf
         self._copysets = copysets_of(self._machines, self._index)
         self._recall = network and self._new_recall(network)
         if network:
@@ -112,8 +115,8 @@ class Keys:
         return bool(self._recall and self._recall.is_done) and self._has_lost_votes and not self.is_caught_up
 
     def accept_loss(self) -> None:
-        """The operator's word that a key which only lost disks knew is free again."""
-        self._is_loss_accepted = True
+        """The operator's word that a key which only lost disks knew is free again. It covers no later loss."""
+        self._accepts_until_s = self._clock() + _ACCEPTING_S
 
     def claim(self, key: str, meaning: object, waiter: Waiter | None = None) -> bool | None:
         """Whether the key names this reading. None while too few homes have answered: call again.
@@ -168,8 +171,12 @@ class Keys:
                 self._unlearnt.append(lot)
 
     def work(self) -> None:
+        if self._clock() >= self._reseal_due_s:
+            self._reseal_due_s = self._clock() + _RESEAL_S
+            self._votes.reseal()
         if self._recall:
             self._recall.work()
+            self._is_loss_accepted |= self._clock() < self._accepts_until_s and self.is_blocked
             self._votes.note_loss(self._recall.is_loss_open)
             if not self._votes.is_caught_up and self.is_caught_up:
                 self._votes.note_caught_up()

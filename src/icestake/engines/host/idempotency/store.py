@@ -67,6 +67,7 @@ class Votes:
         self._db: sqlite3.Connection | None = None
         self._is_new, self._is_failing = is_new, False
         self._seal = 0
+        self._written: list[tuple[int, int]] = []  # `_versions` after the last write
         found = _State()
         with self.reading():
             found = _examine(self._folder)
@@ -145,7 +146,18 @@ class Votes:
             self._write()
         return is_known
 
+    def reseal(self) -> None:
+        """`chmod`, `chown` and a new hard link change a file's time as a restore does, but not what it holds."""
+        with suppress(OSError):
+            is_touched = self._seal and (self._folder / _SEAL_FILE).stat().st_ctime_ns != self._seal
+            if is_touched and _versions(self._folder) == self._written:
+                for path in _files(self._folder):
+                    os.utime(path)
+                self._seal = 0
+                self._write()
+
     def close(self, is_over: bool = False) -> None:
+        self.reseal()
         self._save(is_last=True)
         if self._db:
             self._db.close()
@@ -168,6 +180,8 @@ class Votes:
                 self._put_state(db, self.chain, self._seal)
             self._met, self._new_voters = set(), set()
             _witness(self._witness, self._stamp, self.chain * self.is_caught_up, self._view)
+            with suppress(OSError):
+                self._written = _versions(self._folder)
             return True
         return False
 
@@ -295,6 +309,14 @@ def _check_total(db: sqlite3.Connection) -> None:
         raise DiskDamagedError("the votes fail their checksum")
 
 
+def _files(folder: Path) -> tuple[Path, Path]:
+    return folder / FILE, folder / f"{FILE}-wal"
+
+
+def _versions(folder: Path) -> list[tuple[int, int]]:
+    return [(stat.st_ino, stat.st_mtime_ns) for stat in map(Path.stat, _files(folder))]
+
+
 def _was_put_back(path: Path) -> bool:
     """A restore that passes over unchanged files, and so over the seal, gives the others their old times."""
     return path.exists() and (stat := path.stat()).st_ctime - stat.st_mtime > _SAME_TIME_S
@@ -305,7 +327,7 @@ def _examine(folder: Path) -> _State:
     path, seal_path = folder / FILE, folder / _SEAL_FILE
     try:
         with disk_errors(path):
-            is_copy = any(map(_was_put_back, (path, Path(f"{path}-wal"))))
+            is_copy = any(map(_was_put_back, _files(folder)))
             check_write_version(str(path))
             with closing(_open(folder)) as db:
                 check_integrity(db, path)
