@@ -42,7 +42,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K23 | late `moved` | `on_few_links_is_named` | |
 | K25's, K118's rest | misdated readings | none | |
 | P94 | an age that errs old | `not_much_too_old` | |
-| K113 | one key, two readings | `all_who_recorded_it_lost_their_disks` | |
+| K113 | one key, two readings | `all_who_recorded_it_lost_their_disks`, `the_other_was_retired` | |
 | K36, K121 | unnamed surveys, in hand-written or older files | `another_ranging_address` | |
 | K27's rest | false crevasses at brinks, behind groups and on rough ice | none | |
 | the rest of page-4 and page-5 | rates, false lines | none | |
@@ -86,6 +86,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K60 | radios that come right | `wrong_from_the_start_and_came_right`, `the_ground_opens_again` | |
 | K62 | scarce radios | `on_800_bytes_an_hour`, `an_unusual_data_sheet`, `short_of_bytes_keeps`, `budget_is_lean` | |
 | K63 | loose lobes | `a_ridge_keeps_both_images` | |
+| new | keys wait after a `chmod` of stopped hosts | `after_a_chmod_and_a_reboot_of_all` | |
 | K143 | all keys wait | `one_host_of_twelve_does_not_survive` | 1,000 hosts |
 | K144, K147 | refusals that never end | `a_record_opens_again`, `no_doubt_after_two_machines`, `a_folder_that_was_restored` | `acks/` of 0.9.0 |
 | K148, K150 | late submissions | `six_submissions_in_20_rounds` | an overloaded host |
