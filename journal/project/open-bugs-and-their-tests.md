@@ -87,6 +87,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K62 | scarce radios | `on_800_bytes_an_hour`, `an_unusual_data_sheet`, `short_of_bytes_keeps`, `budget_is_lean` | |
 | K63 | loose lobes | `a_ridge_keeps_both_images` | |
 | new | keys wait after a `chmod` of stopped hosts | `after_a_chmod_and_a_reboot_of_all` | |
+| new | no places after a lone host restarts | `one_off_field_log` | |
 | K143 | all keys wait | `one_host_of_twelve_does_not_survive` | 1,000 hosts |
 | K144, K147 | refusals that never end | `a_record_opens_again`, `no_doubt_after_two_machines`, `a_folder_that_was_restored` | `acks/` of 0.9.0 |
 | K148, K150 | late submissions | `six_submissions_in_20_rounds` | an overloaded host |

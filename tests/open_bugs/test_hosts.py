@@ -2,6 +2,8 @@
 
 import math
 import shutil
+from contextlib import ExitStack
+from itertools import combinations
 
 import pytest
 
@@ -12,7 +14,7 @@ from icestake.errors import noted_in
 from icestake.record.whole import open_record
 from icestake.stake.ports import Reading
 from tests.engines.host.idempotency.test_quorum import World
-from tests.engines.host.support import acks, answer, estimates, eventually, fleet, line
+from tests.engines.host.support import Fleet, acks, answer, estimates, eventually, fleet, line
 from tests.engines.host.test_batteries import energy
 from tests.open_bugs.marks import expect_failure
 from tests.record.promises.test_durable import restored_with_a_point
@@ -126,3 +128,31 @@ def test_a_restarted_host_hands_out_no_row_of_a_field_log_again(tmp_path, reques
     if count > 1:
         expect_failure(request, "only the host of the end that acknowledged a row knows that it was used")
     assert len({row["reading"] for row in acks(*hosts.runs)}) == 1
+
+
+@pytest.mark.parametrize(("has_log", "is_lost"), [(False, True), (True, False), (True, True)])
+def test_a_lone_host_with_a_one_off_field_log_places_its_stakes_after_a_restart(tmp_path, request, has_log, is_lost):
+    def has_place(row):
+        return row["x"] is not None and math.dist((row["x"], row["y"]), places[-1]) < 10
+
+    places = [(0, 0), (60, 0), (0, 60), (60, 60), (30, -20), (25, 35)]
+    rows = (f"0,s{a},s{b},{math.dist(places[a], places[b]):.2f}" for a, b in combinations(range(6), 2))
+    (tmp_path / "field.csv").write_text("\n".join(["t_s,a,b,range_m", *rows]))
+    stakes = [{"x": x, "y": y, "gps": int(number < 5)} for number, (x, y) in enumerate(places)]
+    log = {"readings": "field.csv"} if has_log else {}
+    with ExitStack() as stack:
+        hosts = Fleet(stack, tmp_path, write(tmp_path, stakes, {}, duration_s=864_000, **log), 1, 120)
+        hosts.start(0, module="icestake")
+        eventually(lambda: has_place(answer(hosts.runs[0], "s5")))
+        answer(run := hosts.runs[0], "s5", hosts.now_s() + 600)
+        hosts.hosts[0].kill()
+        if is_lost:
+            shutil.rmtree(hosts.data[0])
+        wakes = len(estimates(run)["s5"])
+        hosts.start(0, module="icestake")
+        answer(run, "s5")
+        eventually(lambda: len(estimates(run)["s5"]) > wakes + 40)
+        last = answer(run, "s5")
+    if has_log:
+        expect_failure(request, "rows that were used before the restart give no place after it")
+    assert has_place(last)
