@@ -56,4 +56,7 @@ A wrong region is worse than closed ground, so that choice is now reversed. A ri
 **Cost,** found by an independent tester (a model). A storm over some anchors in the middle of an outage makes the same rim, so the ground beside it is closed until fixes return: 15 of 32 stakes, against 1.
 I tried giving stakes their carried regions back after a full roll call. Only eight reopened, and each broke `widening`, since it tightened without evidence. It is the expected failure `though_an_outage_of_gps_goes_on`.
 
+A second attempt failed too. A rim's stake flooded the time at which three quarters of its lost links were back at their old lengths, with all its anchors calling. That voided older counts, and stakes then took their carried regions back as new evidence.
+In two surveys of 32 stakes with eight receivers, fixes ended in round 40 and half were silenced in rounds 75 to 100. In round 170, 0 and 2 were usable, of 32 and 29 before the storm. No promise broke. I neither traced why they stayed closed, nor ran these surveys without the change.
+
 **Left.** A group still keeps its old place where too few stakes of its rim had an anchor outside it: `takes_all_its_anchors_along`. Heeding any rim would close a whole survey for one storm.
