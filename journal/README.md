@@ -296,6 +296,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Normal points](readings/normal-points.md)
 - [One bad row discarded a whole disk](readings/damage-discarded-a-whole-disk.md)
 - [One link took all the room, and a restart began a refill again](readings/one-link-took-all-the-room.md)
+- [One second in two lives](readings/one-second-in-two-lives.md)
 - [Readings that pile up](readings/readings-that-pile-up.md)
 - [Refilling lost disks](readings/refilling-lost-disks.md)
 - [Refills missed their time on a slow channel](readings/refills-on-a-slow-channel.md)
@@ -325,6 +326,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [`retire` and `replace` ousted machines that still ran](hosts/ousting-machines-that-still-ran.md)
 - [`status` was quadratic in folders](hosts/status-was-quadratic-in-folders.md)
 - [`submit` said "refused" while its host restarted](hosts/refused-while-restarting.md)
+- [A `chmod` passed for a restore](hosts/a-chmod-passed-for-a-restore.md)
 - [A backup revives a refused submission](hosts/a-backup-revived-a-refused-submission.md)
 - [A claim counted a vote that had gone with its home's disk](hosts/a-vote-from-a-lost-disk.md)
 - [A damaged office crashed its host at the run's end](hosts/a-damaged-office-crashed-its-host.md)
@@ -351,6 +353,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A mended record was still refused](hosts/a-mended-record-was-still-refused.md)
 - [A new address emptied every `--data` disk](hosts/new-address-emptied-the-disks.md)
 - [A new address needed a restart of every host](hosts/replacing-hosts.md)
+- [A one-off field log gives no places after a restart](hosts/a-one-off-field-log-and-a-restart.md)
 - [A paused `collect` called living hosts unreached](hosts/a-paused-collect-called-hosts-unreached.md)
 - [A queued copy of a call outlived its refusal](hosts/a-queued-copy-outlived-its-refusal.md)
 - [A rack that was only cut off ran on beside its replacement](hosts/a-replaced-rack-that-ran-on.md)
@@ -369,6 +372,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [After an upgrade a host refused its own folder](hosts/upgrade-refused-its-own-folder.md)
 - [After an upgrade a host refused the scenario of its own run](hosts/a-run-whose-scenario-is-now-refused.md)
 - [An empty host opened its ground before it had its readings back](hosts/an-empty-host-opened-its-ground.md)
+- [An I/O error while disks were copied ended a host](hosts/an-io-error-while-disks-were-copied.md)
 - [An old `--data` folder replaced a lone host's newer disks](hosts/an-old-data-folder-replaced-newer-disks.md)
 - [Answering `ask` on a busy host](hosts/asking-a-busy-host.md)
 - [Busy hosts](hosts/busy-hosts.md)
@@ -599,6 +603,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A doubt that waited ten rounds](handhelds/a-doubt-that-waited-ten-rounds.md)
 - [A gap that opened at once never reached a handheld](handhelds/sudden-gaps-on-handhelds.md)
 - [A gap that was judged after its ground was drawn](handhelds/a-gap-judged-after-its-ground-was-drawn.md)
+- [A gap while all disks were lost](handhelds/a-gap-while-all-disks-were-lost.md)
 - [A handheld forgot a crevasse whose banks were wiped in turn](handhelds/a-crevasse-through-two-wipes.md)
 - [A handheld out of earshot forgot its crevasses](handhelds/crevasses-were-forgotten-out-of-earshot.md)
 - [A handheld showed ground whose news could not reach it](handhelds/ground-whose-news-could-not-come.md)
@@ -637,6 +642,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 
 ## Real stakes and the office
 
+- [`import` named disks that were merely empty](office/import-named-empty-disks.md)
 - [`import` passed over a host's saved disks](office/import-passed-over-saved-disks.md)
 - [`import` passed over sources, or dropped sound rows with damaged ones](office/sources-were-passed-over.md)
 - [`import` took a submission that was then refused](office/import-took-a-refused-submission.md)
@@ -651,7 +657,9 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A fleet that gained a name lost its office](office/a-name-cut-off-the-office.md)
 - [A hung receiver's sentence passed for current](office/a-hung-receiver.md)
 - [A list could add to a reading, replace it, or be another survey's](office/a-reading-had-two-values.md)
+- [A neighbour that had caught up was listed as differing for four hours](office/a-neighbour-differed-for-four-hours.md)
 - [A notice that was called off stayed at the office](office/a-called-off-notice-stayed.md)
+- [A paused reader stalled the office's writer](office/a-paused-reader-stalled-the-office.md)
 - [A plan could replace a fleet's scenario](office/a-plan-replaced-a-fleets-scenario.md)
 - [A radio kept its last limit on answers](office/a-radio-kept-its-last-limit.md)
 - [A reader saw two moments of an office](office/a-reader-met-two-imports.md)
@@ -696,6 +704,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Some devices' files lacked keys of their fleet](office/devices-lacked-their-fleets-keys.md)
 - [Sound GGA sentences were refused, and empty ones taken](office/gga-fields.md)
 - [The battery's days assumed a sleep that never came](office/a-computer-that-never-slept.md)
+- [The jam after a gap](office/the-jam-after-a-gap.md)
 - [The office kept the old radios](office/the-office-kept-the-old-radios.md)
 - [The office knew that it lacked news, and still showed the ground as clear](office/missing-news-left-ground-clear.md)
 - [The office under faults](office/office-under-faults.md)

@@ -66,3 +66,11 @@ clients' tests, which give a host 2 s to name a cause.
 | far stakes after a storm | **Still a miss** over 10 rounds: 1.47 to 1.55 times calm, 50 to 70 rounds after the storm. Their worst hour is now held to 1.25 with no floor, and gives 1.09 to 1.16. |
 | `test_admission` | **Not restored.** Each listener draws 6 of 16 hubs by a hash, so loads are binomial: 16 to 30, where 17 was asked. The limit is now 16. An even spread needs listeners to agree. |
 | a lone GPS stake | **Not restored.** Its first fix waits for [a check](../receivers/receiver-integrity.md), so that a wild one misleads nobody. |
+
+## A submission to stakes that had filled up
+
+CI failed `test_submitted_readings_are_on_both_disks_and_in_the_record_once`: its last `submit` exited with 3, "collect first".
+The answer was right. The 36 submissions take 2 rounds, but 36 threads that each read all disks took 770 to 2,220 rounds at a
+speed-up of 1,200, and these stakes' own ranging fills them in about 1,500. In three of five runs on a busy machine the next
+submission was refused. One read alone takes 0.12 s, most of it in checksums of the write-ahead log.
+The test now collects before that submission, and keeps every assertion.
