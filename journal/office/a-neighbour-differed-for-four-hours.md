@@ -6,7 +6,7 @@ Entry: new
 In 18 runs on an overloaded machine none failed, but three ended only after about 385 of the scenario's 500 minutes.
 
 **Cause.** In those three, one stake heard the returning one's old release, and no later advert of it. It listed the difference until it forgot that neighbour, after four hours.
-So the test fails if the same happens after minute 260. Wrong guesses: the doubted clock, the note of a pending notice, and the wait for the date.
+The seeded outage of that link begins at minute 148. This left the test 110 minutes, so it does not by itself explain the failure, which was not reproduced. Other suspects, which these runs did not show: the doubted clock, the note of a pending notice, and the wait for the date.
 
 **Fix.** A difference that was heard for under an hour is listed only until the next advert is overdue, which is after an hour. Nothing changes on air.
 

@@ -42,6 +42,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K23 | late `moved` | `on_few_links_is_named` | |
 | K25's, K118's rest | misdated readings | none | |
 | P94 | an age that errs old | `not_much_too_old` | |
+| new | one id in two lives; a falling epoch | `test_lost_disk_and_clock` | |
 | K113 | one key, two readings | `all_who_recorded_it_lost_their_disks`, `the_other_was_retired` | |
 | K36, K121 | unnamed surveys, in hand-written or older files | `another_ranging_address` | |
 | K27's rest | false crevasses at brinks, behind groups and on rough ice | none | |
