@@ -1,4 +1,4 @@
-"""The marks of the bugs that README.md lists."""
+"""The marks of the bugs that docs/known-issues.md lists."""
 
 from collections.abc import Collection
 
