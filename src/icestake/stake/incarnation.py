@@ -39,11 +39,12 @@ from icestake.stake.model import Model
 from icestake.stake.ports import Estimate, Explanation, Fix, Frame, Output, Pattern, Reading, StakeConfig, address
 from icestake.stake.publish.region import Publisher
 from icestake.stake.radio import wire
-from icestake.stake.radio.budget import Budget, Supply
+from icestake.stake.radio.budget import Supply
 from icestake.stake.radio.duplicates import longest_trip_s
 from icestake.stake.radio.link import KEPT_READINGS
 from icestake.stake.radio.neighbours import MUTUAL, Neighbours, tag_of
 from icestake.stake.radio.outbox import Outbox
+from icestake.stake.radio.transmitter import Transmitter
 from icestake.stake.reception import Reception
 from icestake.stake.schedule.crowd import Crowd
 from icestake.stake.schedule.gear import ASLEEP, AWAKE, ON_ERRAND, Gear
@@ -65,11 +66,12 @@ class Incarnation:
         model: Model,
         disk: Disk,
         clock: Timekeeper,
-        budget: Budget,
+        transmitter: Transmitter,
         alarms: Alarms,
         timetable: Timetable | None,
         move: Move | None = None,
     ) -> None:
+        self._transmitter, budget = transmitter, transmitter.budget
         self._model, self._disk, self._clock, self._budget, self._alarms = model, disk, clock, budget, alarms
         self._address = own = address(config.id)
         self._timetable, self._is_on_battery = timetable, timetable is not None and has_windows(model)
@@ -186,7 +188,7 @@ class Incarnation:
             gear.stir(ON_ERRAND)
         if self._timetable and self._timetable.must_speak:
             gear.stir(ON_ERRAND)
-        clock.refill(self._budget)  # asleep too: the map's frames do not wait for a beat
+        clock.refill(self._transmitter)  # asleep too: the map's frames do not wait for a beat
         if self._is_on_battery:
             self._ranger.hold_bytes()
         self._messages, self._to_read = messages, gear.hear(now_s, messages)

@@ -14,10 +14,9 @@ from icestake.stake.ledger.disk import Disk
 from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS
 from icestake.stake.model import model_of
 from icestake.stake.ports import Explanation, Fix, Frame, Gauges, Output, Reading, Sleep, StakeConfig, address
-from icestake.stake.radio.answers import Answers
-from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.duplicates import Duplicates
 from icestake.stake.radio.neighbours import Neighbours
+from icestake.stake.radio.transmitter import Transmitter
 from icestake.stake.radio.wire import survey_seed
 from icestake.stake.schedule.stride import DEAF_ROUNDS, Stride
 from icestake.stake.schedule.timetable import Timetable, has_windows, takes_turns
@@ -37,22 +36,20 @@ class Stake:
         model = model_of(config.sheet, config.box, config.round_s, config.replayed)
         self.address, self.alarms = address(config.id), Alarms()
         self._clock = Timekeeper(model, disk, self.address, now_s)
-        self._answers = Answers(config.sheet, config.round_s, self._clock.now_s < FIRST_BOOT_ROUNDS * config.round_s)
+        is_restart = self._clock.now_s >= FIRST_BOOT_ROUNDS * config.round_s
         self._altitude_m: float | None = None  # by a live altimeter
-        self._budget = Budget(
-            self._answers.radio, config.round_s, self._clock.budget_s, self.address, config.head_start
-        )
+        self._transmitter = Transmitter(config, self._clock.budget_s, is_restart)
+        self._budget = self._transmitter.budget
         self.seed = survey_seed(model, config.survey)
         self._halt = Halt(model, self._budget, self.seed)
         self._duplicates = Duplicates(config.sheet.radio)
         self._stride, self._round = Stride(config.round_s), 0
-        is_restart = self._clock.now_s >= FIRST_BOOT_ROUNDS * config.round_s
         self._reporter = Reporter(config, model, self._budget, disk, is_restart)
         self._round_s, self._may_sleep = config.round_s, not config.replayed and "widening" not in config.without
         is_timed = self._may_sleep and (takes_turns(model) or has_windows(model))
         self.timetable = Timetable(model, self.address, self._clock.now_s) if is_timed else None
         self._set_aside: tuple[Sequence[Frame], Sequence[Fix]] | None = None  # at appointments, for the next other wake
-        self._lasting = config, model, disk, self._clock, self._budget, self.alarms, self.timetable
+        self._lasting = config, model, disk, self._clock, self._transmitter, self.alarms, self.timetable
         self.life = Incarnation(*self._lasting)
 
     @property
@@ -76,7 +73,7 @@ class Stake:
         return self.life.belief
 
     def read_gauges(self, gauges: Gauges) -> None:
-        self._answers.count(gauges.answered)
+        self._transmitter.answers.count(gauges.answered)
         if gauges.altitude_m is not None:
             self._altitude_m = gauges.altitude_m
             self.life.take_altitude(gauges.altitude_m)
@@ -84,18 +81,22 @@ class Stake:
     def listen(
         self, now_s: float, frames: Sequence[Frame], fixes: Sequence[Fix], timer_s: float | None = None
     ) -> list[int]:
+        return self._transmitter.start_exchanges(self._listen(now_s, frames, fixes, timer_s))
+
+    def _listen(self, now_s: float, frames: Sequence[Frame], fixes: Sequence[Fix], timer_s: float | None) -> list[int]:
         is_live = bool(frames or fixes)  # what was set aside may be from before a silence
         if self._set_aside:
             frames, fixes, self._set_aside = [*self._set_aside[0], *frames], [*self._set_aside[1], *fixes], None
         if self.timetable and timer_s is not None and self.timetable.is_appointment(timer_s):
             self._set_aside = frames, fixes
             self._clock.wake(now_s, timer_s, (), (), is_extra=True)
+            self._clock.refill(self._transmitter)
             self.timetable.begin(timer_s, 0)
             return self.life.keep_appointment(self.timetable.appointed)
         clock, frames = self._clock, self._duplicates.sift(frames, now_s if timer_s is None else timer_s)
         frames = self._reporter.sift(frames)
         if clock.now_s < self._halt.until_s:
-            frames = self._halt.sift(frames, now_s if timer_s is None else timer_s)
+            frames = self._halt.sift(frames)
         heard, dated = clock.wake(now_s, timer_s, frames, fixes)
         old_s, self._round = clock.now_s, self._round + clock.rounds
         self._stride.note(self._round, old_s)
@@ -105,7 +106,7 @@ class Stake:
         if move := self.life.displacement.move():
             self._begin_again(move, "its ranges have jumped as if it was moved, so it seeks its place anew")
         is_awake = self.life.hear(heard, bool(fixes))
-        self._answers.pay(self._budget)
+        self._transmitter.pay_for_answers()
         self._reporter.listen(clock.now_s)
         if not is_awake:
             return []
@@ -118,22 +119,23 @@ class Stake:
         return self.life.attend(dated, is_live)
 
     def relay(self, now_s: float, frames: Sequence[Frame], timer_s: float) -> list[bytes]:
-        halts = self._halt.relay(frames, timer_s, self.anchors.disputes) if self.now_s < self._halt.until_s else []
-        return halts + self.life.relay(now_s, frames, timer_s)
+        self._clock.refill(self._transmitter, timer_s)
+        halts = self._halt.relay(frames, self.anchors.disputes) if self.now_s < self._halt.until_s else []
+        return self._transmitter.send(halts + self.life.relay(now_s, frames, timer_s))
 
     def lend(self, size_bytes: int) -> bool:
         """Between `listen` and `speak`: pays for a frame that its computer sends, if the budget has room."""
-        if has_room := size_bytes <= self._budget.available and not self._set_aside:
-            self._budget.spend(size_bytes)
-        return has_room
+        return not self._set_aside and self._transmitter.lend(size_bytes)
 
     def speak(self, ranges_m: Sequence[float | None]) -> Output:
+        return self._transmitter.end_wake(self._speak(self._transmitter.end_exchanges(ranges_m)))
+
+    def _speak(self, ranges_m: Sequence[float | None]) -> Output:
         if may_halt := self.now_s < self._halt.until_s:
-            self._halt.review(self.anchors, self.now_s, self._clock.budget_s)
+            self._halt.review(self.anchors, self.now_s)
         output = self.life.leave_appointment(ranges_m) if self._set_aside else self.life.speak(ranges_m)
-        allowed = self._answers.allowed
         if self._set_aside:
-            return output._replace(answers=allowed, sleep=self._sleep(False))
+            return output._replace(sleep=self._sleep(False))
         if self.life.read:
             self._reporter.take_readings(self.life.read)
             self.life.read = []
@@ -141,7 +143,7 @@ class Stake:
         if may_halt:
             output = self._halt.speak(output, self.anchors.disputes)
         sleep = self._sleep(bool(output.payloads)) if self._may_sleep else None
-        return output._replace(answers=allowed, sleep=sleep) if allowed or sleep else output
+        return output._replace(sleep=sleep) if sleep else output
 
     def _sleep(self, has_spoken: bool) -> Sleep | None:
         clock, life, timetable = self._clock, self.life, self.timetable

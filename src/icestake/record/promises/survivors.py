@@ -4,7 +4,8 @@ import numpy as np
 
 from icestake.record.promises.reach import Reach
 from icestake.record.run import Incident, Run
-from icestake.stake.radio.budget import LOSSY, WINDOW_S
+from icestake.stake.radio.bucket import WINDOW_S
+from icestake.stake.radio.budget import LOSSY
 
 COPY_ROUNDS = 170  # 120 to miss the other end, and 50 to send its log
 LEAST_ROUND_BYTES = 120  # of the budget; a stake with fewer may wait for the day

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from icestake.stake.ledger.disk import Changes, Disk, DiskError
 from icestake.stake.model import Model
 from icestake.stake.ports import DAY_S
-from icestake.stake.radio.budget import RUSH_S, WINDOW_S
+from icestake.stake.radio.bucket import RUSH_S, WINDOW_S
 
 LEASE_ROUNDS = 20  # an entry is written at least this often
 UNKNOWN_DOWNTIME_S = 365 * DAY_S  # the longest that is allowed for

@@ -25,7 +25,8 @@ from icestake.stake.ledger.disk import Disk
 from icestake.stake.model import Model
 from icestake.stake.ports import Estimate, Fix, Frame
 from icestake.stake.radio import wire
-from icestake.stake.radio.budget import RUSH_S, WINDOW_S, Budget
+from icestake.stake.radio.bucket import RUSH_S, WINDOW_S
+from icestake.stake.radio.transmitter import Transmitter
 
 LEAST_TOLERANCE_S = 20.0
 TOLERANCE_TICKS = 16
@@ -255,12 +256,15 @@ class Timekeeper:
         self._save()
         return True
 
-    def refill(self, budget: Budget) -> None:
-        if self._budget_skip_s is not None:
-            budget.refill(self.budget_s - self._budget_skip_s)
-            budget.skip_to(self.budget_s, self._took_false_start)
-            self._budget_skip_s, self._took_false_start = None, False
-        budget.refill(self.budget_s)
+    def refill(self, transmitter: Transmitter, timer_s: float | None = None) -> None:
+        """Up to the last wake, or to a later time of the timer's."""
+        budget_s = self.budget_s if timer_s is None else self._budget_from_s + timer_s / (1 + self._drift)
+        for bucket in transmitter.buckets:
+            if self._budget_skip_s is not None:
+                bucket.refill(budget_s - self._budget_skip_s)
+                bucket.skip_to(budget_s, self._took_false_start)
+            bucket.refill(budget_s)
+        self._budget_skip_s, self._took_false_start = None, False
 
     def call(self) -> bytes:
         """What is due in this wake: receivers' objections, its own claim, or its word that the neighbours lag."""

@@ -1,6 +1,7 @@
 """What the map may spend: the little that the budget sets aside for it, and what the survey leaves over."""
 
-from icestake.stake.radio.budget import LONGEST_MESSAGE_BYTES, Budget, Supply
+from icestake.stake.radio.bucket import LONGEST_MESSAGE_BYTES
+from icestake.stake.radio.budget import Budget, Supply
 
 ASIDE_SHARE = 0.25  # of the bucket
 KEPT_SHARE = 0.3  # of the bucket, left to the survey unless the map has something urgent

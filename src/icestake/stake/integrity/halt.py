@@ -33,11 +33,10 @@ class Halt:
         self.until_s = (TESTED_ROUNDS + CLAIMED_ROUNDS) * model.round_s if is_prompt and is_paid else -math.inf
         self._heard = b""  # claims, in this wake
         self._to_send: list[bytes] = []
-        self._timer_s = self._timer_to_budget_s = 0.0
 
-    def sift(self, frames: Sequence[Frame], timer_s: float) -> list[Frame]:
+    def sift(self, frames: Sequence[Frame]) -> list[Frame]:
         """Takes the halts out of a wake's frames."""
-        self._timer_s, self._heard, others = timer_s, b"", []
+        self._heard, others = b"", []
         for frame in frames:
             payload = frame.payload
             if payload.startswith(MARK) and payload == self._framed(claims := payload[len(MARK) : -_CHECKSUM_BYTES]):
@@ -46,9 +45,9 @@ class Halt:
                 others.append(frame)
         return others
 
-    def review(self, anchors: Anchors, now_s: float, budget_s: float) -> None:
+    def review(self, anchors: Anchors, now_s: float) -> None:
         """Before other frames are paid for."""
-        self._timer_to_budget_s, self._to_send = budget_s - self._timer_s, self._pass_on(anchors.disputes)
+        self._to_send = self._pass_on(anchors.disputes)
         anchors.station.first_map.listened_s = now_s
 
     def speak(self, output: Output, disputes: Disputes) -> Output:
@@ -56,9 +55,8 @@ class Halt:
         payloads = self._to_send + self._pass_on(disputes) + output.payloads
         return output._replace(payloads=payloads, relay_on=output.relay_on + RELAY_ON)
 
-    def relay(self, frames: Sequence[Frame], timer_s: float, disputes: Disputes) -> list[bytes]:
-        self.sift(frames, timer_s)
-        self._budget.refill(timer_s + self._timer_to_budget_s)
+    def relay(self, frames: Sequence[Frame], disputes: Disputes) -> list[bytes]:
+        self.sift(frames)
         return self._pass_on(disputes)
 
     def _pass_on(self, disputes: Disputes) -> list[bytes]:

@@ -7,7 +7,7 @@ so a restart can only lose them, and what is not used stays for the next round.
 from dataclasses import replace
 
 from icestake.stake.ports import DataSheet
-from icestake.stake.radio.budget import WINDOW_S, Budget
+from icestake.stake.radio.bucket import WINDOW_S, Bucket
 from icestake.stake.radio.range_list import MAX_LINKS
 
 ROUND_SHARE = 0.25  # of a round's bytes, where that is more than one answer to each peer
@@ -40,8 +40,10 @@ class Answers:
             self._paid_bytes -= self._each_bytes * (total - self._total)
         self._total = total
 
-    def pay(self, budget: Budget) -> None:
-        if self._paid_bytes < self._most_bytes and (available := budget.available) > 0:
+    def pay(self, *buckets: Bucket) -> None:
+        """Each of them is charged in full."""
+        if self._paid_bytes < self._most_bytes and (available := min(each.available for each in buckets)) > 0:
             paid = min(int(REFILL_SHARE * available), self._most_bytes - self._paid_bytes)
-            budget.spend(paid)
+            for bucket in buckets:
+                bucket.spend(paid)
             self._paid_bytes += paid

@@ -212,7 +212,7 @@ class Ranger:
 
         A full bucket holds none back, since the longest message may need all of it.
         """
-        budget = self._budget
+        budget, self._held_bytes = self._budget, 0
         if 0 < budget.available < int(budget.depth) - budget.aside:
             self._held_bytes = min(APPOINTMENTS * self._model.sheet.ranging.question_bytes, budget.available)
             budget.spend(self._held_bytes)

@@ -13,7 +13,7 @@ from icestake.stake.core.dice import Dice
 from icestake.stake.model import Model
 from icestake.stake.ports import LONGEST_SLEEP_S, NOTICE_ROUNDS, Sleep
 from icestake.stake.radio import wire
-from icestake.stake.radio.budget import RUSH_S
+from icestake.stake.radio.bucket import RUSH_S
 from icestake.stake.radio.neighbours import Neighbours, tag_of
 from icestake.stake.schedule.mesh_time import MeshTime, Sample, guard_s
 from icestake.stake.schedule.search import Search

@@ -9,7 +9,7 @@ from collections.abc import Collection
 
 from icestake.stake.model import Model
 from icestake.stake.radio import wire
-from icestake.stake.radio.budget import RUSH_FACTOR, WINDOW_S
+from icestake.stake.radio.bucket import RUSH_FACTOR, WINDOW_S
 
 # journal/radio/taking-turns.md has the measurements behind these.
 PARTS = 4  # of a round. A stake keeps to one, so that its neighbours hear it once between two steps of theirs
