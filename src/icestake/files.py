@@ -81,7 +81,7 @@ def readable_bytes(path: Path) -> bytes:
         return read_around(file.fileno(), os.fstat(file.fileno()).st_size, 0)[0]
 
 
-def sync_folder(folder: Path) -> None:
+def sync_folder(folder: Path | str) -> None:
     descriptor = os.open(folder, os.O_RDONLY)
     try:
         os.fsync(descriptor)
@@ -93,7 +93,17 @@ def make_folder(folder: Path) -> None:
     """With its parents, and synced."""
     for each in reversed([each for each in (folder, *folder.parents) if not each.exists()]):
         each.mkdir(exist_ok=True)
-        sync_folder(each.parent)
+        sync_new_name(each)
+
+
+def sync_new_name(path: Path | str) -> None:
+    """For an empty folder or a new file. If this fails it is removed, since no later sync need carry its name."""
+    try:
+        sync_folder(os.path.dirname(path) or ".")
+    except OSError:
+        with suppress(OSError):
+            (os.rmdir if os.path.isdir(path) else os.unlink)(path)
+        raise
 
 
 @contextmanager
@@ -132,7 +142,7 @@ def marked(folder: Path, name: str) -> Iterator[None]:
     """Keeps an empty file in a folder, if it can. A folder that was made for it alone goes with it."""
     is_new = not os.path.lexists(folder)
     with suppress(OSError):
-        folder.mkdir(parents=True, exist_ok=True)
+        make_folder(folder)
         (folder / name).touch()
     try:
         yield

@@ -15,13 +15,12 @@ import zlib
 from array import array
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
-from functools import partial
 from itertools import accumulate, pairwise
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, BinaryIO, NamedTuple
 
 from icestake.errors import UserError, noted_in
-from icestake.files import listed, read_around, refuse_unreadable, sync_folder, write_at
+from icestake.files import listed, make_folder, read_around, refuse_unreadable, sync_new_name, write_at
 from icestake.record.parts import PartList
 from icestake.record.tables import DEFAULTS, SCHEMAS, Rows, part_path, write_part
 from icestake.record.tallies import shelve_tally
@@ -56,14 +55,23 @@ class Journal:
     def __init__(self, run: Path, part: str, attempt: Callable[..., Any] = operator.call) -> None:
         """Each write that is safe to repeat goes through `attempt`."""
         self.path, self._attempt = run / FOLDER / f"{part}.wal", attempt
-        attempt(lambda: self.path.parent.mkdir(exist_ok=True))
-        self._file = attempt(lambda: self.path.open("xb", buffering=0))
-        fcntl.flock(self._file, fcntl.LOCK_EX)
+        self._file = attempt(self._create)
         self._synced, self._unsynced, self._has_failed = 0, bytearray(), False
         self.size = 0  # without the zeros that follow
         self._write((MAGIC + bytes([VERSION])).ljust(_SECTOR_BYTES, b"\0"))
         self._written = {table: [0] * 5 for table in SCHEMAS}  # lengths of the texts and of each array of numbers
-        self._named = self._dirty = False
+        self._dirty = False
+
+    def _create(self) -> BinaryIO:
+        make_folder(self.path.parent)
+        file = self.path.open("xb", buffering=0)
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            sync_new_name(self.path)
+        except OSError:
+            file.close()
+            raise
+        return file
 
     def append(self, tables: Mapping[str, Rows], sync: bool) -> None:
         """Writes the rows added since the last call."""
@@ -79,9 +87,7 @@ class Journal:
             self._dirty = True
         if sync and self._dirty:
             self._attempt(self._sync)
-            for folder in () if self._named else self.path.parents[:2]:
-                self._attempt(partial(sync_folder, folder))
-            self._named, self._dirty, self._synced = True, False, self.size
+            self._dirty, self._synced = False, self.size
             with suppress(OSError):  # it needs no sync of its own, and only serves to name damage
                 os.pwrite(self._file.fileno(), _SYNCED.pack(self.size, self.size), len(MAGIC) + 1)
 
@@ -200,7 +206,7 @@ def recover(run: Path) -> None:
                     part = part_path(run, table, path.stem)
                     with noted_in(bad_parts):
                         if not part.exists() or _rows_in(part, table) < rows.count(table):
-                            part.parent.mkdir(exist_ok=True)
+                            make_folder(part.parent)
                             write_part(part, rows.to_table(table))
                             _date_as(path, part)
                         part_list.add_rows(table, path.stem, rows.to_table(table))

@@ -19,7 +19,7 @@ from typing import NamedTuple
 import pyarrow as pa
 
 from icestake.errors import UserError
-from icestake.files import readable_bytes
+from icestake.files import make_folder, readable_bytes
 from icestake.record.tables import part_path
 
 FOLDER = "parts"
@@ -37,7 +37,7 @@ class PartList:
 
     def begin(self) -> None:
         with suppress(OSError):
-            self.path.parent.mkdir(exist_ok=True)
+            make_folder(self.path.parent)
             self.path.write_text("")
 
     def add(self, table: str, part: str, last_s: float) -> None:

@@ -8,6 +8,7 @@ from functools import partial
 from pathlib import Path
 from typing import Self
 
+from icestake.files import make_folder
 from icestake.record.journal import Journal
 from icestake.record.parts import COUNTED, PartList
 from icestake.record.tables import SCHEMAS, Rows, by_stake, part_path, write_part
@@ -39,7 +40,7 @@ class RecordWriter:
         self._parts = 0
         self._journal: Journal | None = None
         for table in SCHEMAS:
-            (self._run / table).mkdir(parents=True, exist_ok=True)
+            self._attempt(partial(make_folder, self._run / table))
         self._list = PartList(self._run, self._prefix)
         self._list.begin()
         self._rows = {table: Rows() for table in SCHEMAS}

@@ -146,6 +146,7 @@ class AckLog:
         self._path = folder / f"{host}-{life}{SUFFIX}"
         self._fd = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o644)
         self.size = self._synced = 0
+        self._has_failed_name = False  # its folder's sync, so the name must be made again
         self._found: int | None = None  # the size at which it was opened
         refuse_unreadable(self._fd, self._path)
         self.gaps: dict[int, int] = {}  # from where to where, as far as they have been met
@@ -214,8 +215,12 @@ class AckLog:
                     write_at(self._fd, end, start)
             self._sync_data()
             self.keep_in_place()
-            if not self._synced:
+            if self._has_failed_name:
+                self._write_anew()
+            elif not self._synced:
+                self._has_failed_name = True
                 sync_folder(self._path.parent)
+            self._has_failed_name = False
             self._synced = self.size
 
     def keep_in_place(self) -> None:
@@ -355,8 +360,7 @@ def name_of(path: Path) -> tuple[int, int]:
 
 
 def open_logs(folder: Path) -> Sequence[AckLog]:
-    folder.mkdir(exist_ok=True)
-    sync_folder(folder.parent)
+    make_folder(folder)
     return [AckLog(folder, *name_of(path)) for path in log_files(folder)]
 
 
@@ -383,5 +387,5 @@ def copy_logs(source: Path, target: Path) -> None:
                 united = united.ljust(end, b"\0")
                 united[start:end] = data[start:end]
         if united != held:
-            target.mkdir(exist_ok=True)
+            make_folder(target)
             write_whole(copy, bytes(united))

@@ -11,7 +11,7 @@ import numpy as np
 import pyarrow as pa
 
 from icestake.errors import noted_in
-from icestake.files import listed, sync_folder
+from icestake.files import listed, make_folder
 from icestake.storage import parquet
 from icestake.storage.holdings import HELD
 
@@ -25,8 +25,7 @@ def save_collected(run: Path, writer: str, t_s: float, held: pa.Table) -> Path |
     """Adds a part, and returns it once it is synced. Only then may the stakes be told."""
     if not len(held):
         return None
-    (run / FOLDER).mkdir(exist_ok=True)
-    sync_folder(run)
+    make_folder(run / FOLDER)
     path = run / FOLDER / f"{t_s:012.0f}-{writer}-{secrets.token_hex(5)}.parquet"
     with parquet.writing(path, _PART) as file:
         file.write_table(held.append_column(_PART.field(-1), pa.repeat(float(t_s), len(held))))

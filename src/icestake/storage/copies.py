@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from icestake.errors import UserError, noted_in
-from icestake.files import FINISHED_FILE, listed, sync_folder, write_whole
+from icestake.files import FINISHED_FILE, listed, make_folder, write_whole
 from icestake.storage.ack_log import log_files
 from icestake.storage.salvage import named_owner
 from icestake.storage.sqlite import SUFFIX
@@ -90,7 +90,7 @@ def disk_folder(run: Path, name: str = "host", data: Path | None = None) -> Path
     Disks that the run has stay in use. They are looked for under their old name beside `data`, and where they were.
     """
     inside = run / DISKS
-    inside.mkdir(parents=True, exist_ok=True)
+    make_folder(inside)
     pointer, folder = inside / f"{name}.folder", data
     if pointer.exists() and (known := _last_place(pointer, data)).name:
         places = [data.with_name(known.name), known] if data else [known]
@@ -104,8 +104,7 @@ def disk_folder(run: Path, name: str = "host", data: Path | None = None) -> Path
         return inside
     if folder.is_symlink() and not folder.exists():  # a cleaner has left the link that is made below
         folder.unlink()
-    folder.mkdir(parents=True, exist_ok=True)
-    sync_folder(folder.parent)
+    make_folder(folder)
     if data and data.parent == folder.parent:
         with suppress(OSError):  # by this name they are found if the run's folder is lost
             data.symlink_to(folder.name)

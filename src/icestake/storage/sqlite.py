@@ -12,7 +12,15 @@ from pathlib import Path
 from typing import Any
 
 from icestake.errors import UserError
-from icestake.files import identity, make_folder, read_around, refuse_unreadable, sync_folder, write_whole
+from icestake.files import (
+    identity,
+    make_folder,
+    read_around,
+    refuse_unreadable,
+    sync_folder,
+    sync_new_name,
+    write_whole,
+)
 from icestake.stake.ledger.disk import ALL_TIME_S, Changes, DiskDamagedError, DiskError, Entry, each_once
 from icestake.stake.ports import Reading, address
 from icestake.storage import jotting, twin, wal
@@ -312,8 +320,12 @@ class SqliteDisk:
                     raise DiskDamagedError(f"{self._file} or its log has a sector that cannot be read")
                 check_write_version(self._file)
                 _check_log(self._file)
+                is_new = not os.path.exists(self._file)
                 self._connection = _connect_to_write(self._file)
+                if is_new:
+                    sync_new_name(self._file)
                 self._prepare(self._connection)
+                sync_folder(os.path.dirname(self._file) or ".")  # for the log's name; SQLite ignores a failure of this
                 _lengthen_log(self._file)
                 self._shadow.begin(self._connection.serialize())
                 self._data_version = _data_version(self._connection)

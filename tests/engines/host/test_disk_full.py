@@ -7,6 +7,7 @@ import subprocess
 import sys
 from contextlib import closing
 from itertools import count
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -120,15 +121,16 @@ def test_a_new_journal_waits_for_room_to_sync_its_folders(tmp_path, monkeypatch)
     tries = []
 
     def sync_folder(folder):
-        tries.append(folder)
-        if tries.count(folder) < 2:
+        tries.append(Path(folder))
+        if len(tries) % 2:
             raise OSError(errno.ENOSPC, "full")
 
-    monkeypatch.setattr("icestake.record.journal.sync_folder", sync_folder)
     with Recorder(tmp_path, "host0", 1) as recorder:
+        monkeypatch.setattr("icestake.files.sync_folder", sync_folder)
         recorder.ack(60.0, "a", "tape", "a", "b", 40.0)
         recorder.commit()
-    assert tries == [tmp_path / "journal"] * 2 + [tmp_path] * 2
+        monkeypatch.undo()
+    assert tries == [tmp_path] * 2 + [tmp_path / "journal"] * 2
 
 
 @pytest.mark.parametrize("sync", ["fsync", "fdatasync"])

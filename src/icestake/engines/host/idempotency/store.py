@@ -22,7 +22,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from icestake.engines.host.disk_full import with_room
-from icestake.files import sync_folder, write_whole
+from icestake.files import sync_folder, sync_new_name, write_whole
 from icestake.stake.ledger.disk import DiskDamagedError, DiskError
 from icestake.storage.copies import has_disks
 from icestake.storage.sqlite import DAMAGED, check_integrity, check_write_version, disk_errors, move_aside
@@ -225,8 +225,11 @@ class Votes:
 
 def _open(folder: Path) -> sqlite3.Connection:
     """It never waits for a lock, since a host has only one thread, and leaves none behind if it fails."""
+    is_new = not (folder / FILE).exists()
     with ExitStack() as stack:
         db = stack.enter_context(closing(sqlite3.connect(folder / FILE, timeout=0, isolation_level=None)))
+        if is_new:
+            sync_new_name(folder / FILE)
         db.executescript(_SCHEMA)
         sync_folder(folder)
         stack.pop_all()
