@@ -6,7 +6,19 @@ from collections import defaultdict
 from collections.abc import Callable
 
 from icestake.stake.model import model_of
-from icestake.stake.ports import DAY_S, DataSheet, Ellipse, Estimate, Fix, Frame, Output, Reading, StakeConfig, address
+from icestake.stake.ports import (
+    DAY_S,
+    DataSheet,
+    Ellipse,
+    Estimate,
+    Fix,
+    Frame,
+    Mark,
+    Output,
+    Reading,
+    StakeConfig,
+    address,
+)
 from icestake.stake.radio import wire
 from icestake.stake.stake import Stake
 from icestake.storage.memory import MemoryDisk
@@ -42,13 +54,16 @@ class Net:
         self._names = {address(name): name for name in places}
         self._rng = random.Random(seed)
         self._offsets_s = {name: ROUND_S * i / len(places) for i, name in enumerate(sorted(places, key=address))}
+        self.marks = {name: self._mark(name) for name in self.gps & set(places)}
         for name in places:
             self.boot(name)
 
     def boot(self, name: str, wiped: bool = False) -> None:
         if wiped:
             self.disks[name] = MemoryDisk(name)
-        config = StakeConfig(name, 0.0, BOX, ROUND_S, self.sheet, self.without, self._replayed)
+        config = StakeConfig(
+            name, 0.0, BOX, ROUND_S, self.sheet, self.without, self._replayed, mark=self.marks.get(name)
+        )
         self.stakes[name], self._inboxes[name] = Stake(config, self.disks[name], self.rounds * ROUND_S), []
 
     def run(self, rounds: int) -> "Net":
@@ -74,6 +89,10 @@ class Net:
     def linked(self, a: str, b: str) -> bool:
         allowed = b in self.only.get(a, (b,)) and a in self.only.get(b, (a,)) and not {a, b} & self.silenced
         return allowed and a != b and abs(self.places[a] - self.places[b]) <= self.sheet.radio.range_m
+
+    def _mark(self, name: str) -> Mark:
+        place = self.places[name] + _noise(random.Random(f"{self._seed} {name} mark"), self.sheet.gps.mark_sigma_m)
+        return Mark(0.0, place.real, place.imag)
 
     def _place(self, name: str, t_s: float) -> complex:
         return self.places[name] + self.m_per_day * t_s / DAY_S

@@ -80,6 +80,7 @@ class GpsSheet:
     wander_sigma_m: float = 0.0  # per axis: each receiver's own slow error ...
     shared_sigma_m: float = 0.0  # ... and one that all receivers share
     correlation_s: float = 10800.0  # both are first-order Gauss-Markov, with this time constant
+    mark_sigma_m: float = field(default=0.3, repr=False)  # per axis, of a `Mark`. No checkpoint's seal depends on it
 
 
 @dataclass(frozen=True)
@@ -122,6 +123,14 @@ class DataSheet:
         return min(self.radio.range_m, self.ranging.range_m or self.radio.range_m)
 
 
+class Mark(NamedTuple):
+    """Where the crew's own receiver found a GPS stake. It checks the stake's receiver, and places nothing."""
+
+    t_s: float  # the survey's time
+    x: float
+    y: float
+
+
 @dataclass(frozen=True)
 class StakeConfig:
     """All that a stake is told."""
@@ -137,6 +146,7 @@ class StakeConfig:
     is_gateway: bool = False  # it has an uplink to the office
     head_start: bool = True  # its budget may run ahead in the survey's first hour, on the word of its clock
     receipt_key: bytes = b""  # with one, it believes only receipts that the office has sealed for it
+    mark: Mark | None = None
 
 
 class Fix(NamedTuple):

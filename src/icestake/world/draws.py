@@ -49,6 +49,8 @@ class Of(IntEnum):
     GPS_SLOW_Y = 28
     ONE_WAY = 29
     TURN = 30
+    MARK_X = 31
+    MARK_Y = 32
 
 
 _SALTS = {what: np.array(what * _GOLDEN & _MASK, np.uint64) for what in Of}

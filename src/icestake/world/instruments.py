@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from icestake.stake.ports import Fix, StakeConfig
+from icestake.stake.ports import Fix, Mark, StakeConfig
 from icestake.world.clocks import Clocks
 from icestake.world.conditions import NO_GPS, Conditions
 from icestake.world.draws import Of, derive, link_keys, normal, stake_keys, uniform, world_key
@@ -24,6 +24,14 @@ def altitudes_m(scenario: Scenario, rows: np.ndarray, t_s: float | np.ndarray | 
     return scenario.ice.altitudes(t_s, rows) + terrain.altimeter_sigma_m * normal(keys, Of.ALTIMETER)
 
 
+def marks(scenario: Scenario, rows: np.ndarray) -> list[Mark | None]:
+    """The crew's fix of each GPS stake as it is planted. No `gps_error` touches it."""
+    keys, t_s = stake_keys(scenario.seed, scenario.addresses[rows]), scenario.stakes.planted_s[rows]
+    errors = np.column_stack([normal(keys, Of.MARK_X), normal(keys, Of.MARK_Y)])
+    fixes = np.column_stack([t_s, scenario.ice.positions(t_s, rows) + scenario.hardware.gps.mark_sigma_m * errors])
+    return [Mark(*fix) if has else None for fix, has in zip(fixes.tolist(), scenario.stakes.gps[rows], strict=True)]
+
+
 def stake_configs(scenario: Scenario, rows: np.ndarray, without: frozenset[str] = frozenset()) -> list[StakeConfig]:
     common = (
         scenario.box,
@@ -34,8 +42,8 @@ def stake_configs(scenario: Scenario, rows: np.ndarray, without: frozenset[str] 
         scenario.designation,
     )
     return [
-        StakeConfig(scenario.stakes.ids[row], altitude_m, *common, scenario.stakes.is_gateway(row))
-        for row, altitude_m in zip(rows, altitudes_m(scenario, rows).tolist(), strict=True)
+        StakeConfig(scenario.stakes.ids[row], altitude_m, *common, scenario.stakes.is_gateway(row), mark=mark)
+        for row, altitude_m, mark in zip(rows, altitudes_m(scenario, rows).tolist(), marks(scenario, rows), strict=True)
     ]
 
 
