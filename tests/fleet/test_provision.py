@@ -62,13 +62,13 @@ def test_the_waypoints_begin_with_the_receivers(tmp_path):
     ],
 )
 def test_a_refusal_names_its_cause_and_leaves_no_file(tmp_path, options, z, cause):
-    result = provision(tmp_path, *options, z=z)
+    result = provision(tmp_path, *options, z=z, terrain={"altimeter": "fixed"})
     assert result.exit_code == 2 and cause in result.output
     assert not list(tmp_path.rglob("stake.toml"))
 
 
 def test_live_altimeters_need_no_altitudes_and_no_fleet_is_written_over(tmp_path):
-    assert provision(tmp_path, "--start", "2027-07-03", z=0.0, terrain={"altimeter": "live"}).exit_code == 0
+    assert provision(tmp_path, "--start", "2027-07-03", z=0.0).exit_code == 0
     assert read_document(tmp_path / "fleet" / "handheld.toml", HandheldFile).devices.altimeter is None
     assert "is not empty" in provision(tmp_path, "--start", "2027-07-04").output
 

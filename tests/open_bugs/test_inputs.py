@@ -13,12 +13,10 @@ from icestake.cli import main
 from icestake.engines.secret import Signer
 from icestake.errors import noted_in
 from icestake.field.plan.terrain import read_terrain
-from icestake.stake.ports import DAY_S
 from tests.open_bugs.marks import expect_failure
 from tests.open_bugs.test_tools import ICE, planned
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
-from tests.world.support import make
 
 
 def test_ground_closes_within_30_rounds_of_a_field_logs_last_row(tmp_path, request):
@@ -31,20 +29,6 @@ def test_ground_closes_within_30_rounds_of_a_field_logs_last_row(tmp_path, reque
     assert run.at(30 * 300).ground.clear.area > 10_000
     expect_failure(request, "it closes only as the stakes' regions widen")
     assert run.at(55 * 300).ground.clear.is_empty
-
-
-def test_regions_hold_on_a_slab_that_tilts_about_its_receivers_with_fixed_altitudes(tmp_path, request):
-    """It has tilted by 15 degrees at the end, when every range is as it was at the start."""
-    stakes, tilt = [], np.exp(-1j * np.radians(15)) - 1
-    for n, (dx, dy) in enumerate(np.random.default_rng(1).uniform(-8, 8, (40, 2)).tolist()):
-        x, y = 40 * (n // 5 - 1) + dx, 40 * (n % 5) + dy
-        stakes.append({"x": x, "y": y, "z": 2000, "gps": int(n in (0, 4, 7, 10, 14))})
-        stakes[-1] |= {"vx_m_per_day": x * tilt.real / 15, "vz_m_per_day": x * tilt.imag / 15}
-    keys = {"gps": {"interval_s": 7200}, "terrain": {"altimeter": "fixed"}}
-    report = judged(make(tmp_path, stakes, {}, duration_s=15 * DAY_S, round_s=7200, **keys), tmp_path / "run")
-    assert report.scores.covered[:60].mean() > 0.95 and report.scores.usable[30].mean() > 0.5
-    expect_failure(request, "no range or fix changes")
-    assert report.promises["honest"].holds
 
 
 def test_a_scenarios_outline_of_polygons_that_nothing_tells_apart_is_refused(tmp_path, request):

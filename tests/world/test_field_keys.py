@@ -1,5 +1,6 @@
 """The keys that make the emulated world as unkind as ice: altitudes that change, and radios that are not alike."""
 
+import json
 from collections import Counter
 
 import numpy as np
@@ -10,6 +11,7 @@ from icestake.record.network import read_network
 from icestake.world.emulator import Emulator
 from icestake.world.instruments import stake_configs
 from icestake.world.placement import place
+from icestake.world.run_folder import RUN_FILE, load_run_scenario, load_to_rejoin, start_run
 from icestake.world.scenario import load_scenario
 from icestake.world.schedule import SLOTS
 from icestake.world.tables import read_stakes, write_stakes
@@ -138,3 +140,12 @@ def test_the_far_end_pays_for_its_answers_and_stops_soon_after_its_limit(tmp_pat
     assert sizes[False, 10] == 400 and sizes[True, 6] == ranged == total and not sizes[False, 6]
     assert {0: ranged == 0, 3: 27 <= ranged < 200, 100: ranged > 360}[allowed]
     assert traffic_of(scenario, allowed, 3) == (traffic, ranged, total)
+
+
+def test_altimeters_are_live_by_default_but_a_run_of_an_earlier_release_keeps_its_fixed_ones(tmp_path):
+    scenario, run = make(tmp_path, SINKING), tmp_path / "run"
+    start_run(scenario, run, {})
+    assert scenario.sheet.terrain.altimeter == load_run_scenario(run).sheet.terrain.altimeter == "live"
+    (run / RUN_FILE).write_text(json.dumps({"version": 1, "scenario": scenario.name, "digest": scenario.digest}))
+    for begun in load_run_scenario(run), load_to_rejoin(scenario.name, None, run):
+        assert (begun.sheet.terrain.altimeter, begun.digest) == ("fixed", scenario.digest)

@@ -30,7 +30,6 @@ from icestake.stake.integrity.last_move import keep_move
 from icestake.stake.integrity.move_alarm import MoveAlarm
 from icestake.stake.integrity.range_bias import RangeBias
 from icestake.stake.integrity.severed_links import SeveredLinks
-from icestake.stake.integrity.stale_altitude import StaleAltitude
 from icestake.stake.ledger.capacity import means_of
 from icestake.stake.ledger.disk import Disk
 from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS, Ledger
@@ -141,15 +140,13 @@ class Incarnation:
         if ledger.evidence_s is None:  # so that age keeps counting even if this life stores nothing else
             save_checkpoint(disk, now_s, now_s, model)
         evidence_s = now_s if ledger.evidence_s is None else min(ledger.evidence_s, now_s)
-        self._stale_altitude = stale = StaleAltitude(disk, outbox, model, now_s)
         self._publisher = Publisher(belief.choice, belief.errors.slip, anchors, model, evidence_s, without)
-        self._publisher.tilted_m = stale.error_of
         self._gear = Gear(neighbours, anchors.beacons, tag(own), model)
         self._rousing = wire.rousing(own, framer.max_body > framer.whole_body)
         self._edition_span_s = math.inf, -math.inf if self._is_on_battery else math.inf
         self._errand_s = math.inf  # when its ledger or its ranging next needs it
         parts = neighbours, ledger, self._crowd, anchors, belief, self._censor, self.displacement
-        self._reception = Reception(*parts, self._isolation, stale, model, hears_beliefs="particles" not in without)
+        self._reception = Reception(*parts, self._isolation, model, hears_beliefs="particles" not in without)
 
     def take_altitude(self, altitude_m: float) -> None:
         self._framer.altitude = code = wire.altitude_code(altitude_m)
@@ -397,9 +394,8 @@ class Incarnation:
         self._censor.settle(unheard)
         # A later life starts from the survey's circle, even if frames were waiting for its first wake.
         reborn = neighbours.round == 1 and now_s >= FIRST_BOOT_ROUNDS * self._model.round_s
-        self._stale_altitude.update(now_s, self._publisher.speed_m_per_s, self.anchors.beacons)
         estimate = self._publisher.publish(now_s, self._heard and not (reborn or is_doubted))
-        self.anchors.station.tilted_m = self._stale_altitude.error_m
+        self.anchors.station.tilted_m = self._publisher.tilt_m
         believed = estimate._replace(region=withheld) if (withheld := self._publisher.withheld) else estimate
         if (notice := self.displacement.compare_place(now_s, believed, self.anchors.own_fix)) and not unheard:
             payloads += self._speaker.aside(wire.MOVED, notice)

@@ -88,7 +88,7 @@ class TerrainSheet:
     altimeter_sigma_m: float = 1.0
     max_speed_m_per_day: float = 3.0
     map_scale: float = 1.0  # metres of x and y for a metre on the ground, which is what radios measure
-    altimeter: Literal["fixed", "live"] = "fixed"  # whether a stake has its altitude as planted, or at each wake
+    altimeter: Literal["fixed", "live"] = "live"  # whether a stake has its altitude as planted, or at each wake
     max_slope_deg: float = 0.0  # of the ice that stakes may ride onto
 
 

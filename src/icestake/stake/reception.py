@@ -7,7 +7,6 @@ from icestake.stake.bp.belief import Belief
 from icestake.stake.bp.censor import Censor
 from icestake.stake.integrity.displacement import DisplacementMonitor
 from icestake.stake.integrity.isolation import IsolationMonitor
-from icestake.stake.integrity.stale_altitude import StaleAltitude
 from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.model import Model
 from icestake.stake.radio import wire
@@ -33,7 +32,6 @@ class Reception:
         censor: Censor,
         displacement: DisplacementMonitor,
         isolation: IsolationMonitor,
-        stale_altitude: StaleAltitude,
         model: Model,
         hears_beliefs: bool,
     ) -> None:
@@ -56,7 +54,6 @@ class Reception:
             wire.STRETCH: anchors.frame.stretch.hear,
             wire.MOVED: displacement.hear_warning,
             wire.ADRIFT: isolation.hear,
-            wire.TRAVEL: stale_altitude.hear,
         }
 
     def meet(self, now_s: float, messages: Sequence[wire.Message]) -> None:

@@ -51,6 +51,7 @@ def start_run(scenario: Scenario, out: Path, details: dict[str, Any], rejoin: bo
     Returns the scenario to run, which for a run in progress has the map's scale that it began with.
     """
     description = {"version": VERSION, "scenario": scenario.name, "digest": scenario.digest, **details}
+    description["altimeter"] = scenario.hardware.terrain.altimeter
     if rejoin and (out / RUN_FILE).exists():
         held = read_run(out)
         others = (name for name in scenario.files if not name.startswith(_GROUND))
@@ -82,7 +83,7 @@ def start_run(scenario: Scenario, out: Path, details: dict[str, Any], rejoin: bo
 def load_to_rejoin(name: str, seed: int | None, out: Path) -> Scenario:
     """If `out` has a copy of this scenario, that: a run goes on with what an earlier release accepted."""
     with suppress(UserError):
-        begun = load_scenario(out / SCENARIO_FOLDER / SCENARIO_FILE, as_run=True)
+        begun = load_run_scenario(out)
         if (given := load_scenario(name, seed, as_run=True)).essence == begun.essence:
             return _with_ground(replace(begun, name=name), given)
     return load_scenario(name, seed)
@@ -204,5 +205,5 @@ def read_run(run: Path) -> dict[str, Any]:
 
 
 def load_run_scenario(run: Path) -> Scenario:
-    read_run(run)
-    return load_scenario(run / SCENARIO_FOLDER / SCENARIO_FILE, as_run=True)
+    altimeter = "live" if read_run(run).get("altimeter") == "live" else "fixed"  # the default up to 0.10.0
+    return load_scenario(run / SCENARIO_FOLDER / SCENARIO_FILE, as_run=True, altimeter=altimeter)

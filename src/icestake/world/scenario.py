@@ -130,21 +130,25 @@ class Scenario:
         return self.essence, self.map_scale
 
 
-def load_scenario(name_or_path: str | Path, seed: int | None = None, as_run: bool = False) -> Scenario:
+def load_scenario(
+    name_or_path: str | Path, seed: int | None = None, as_run: bool = False, altimeter: str | None = None
+) -> Scenario:
     """Loads a `.toml` file or a built-in scenario. `seed` replaces its own.
 
     `as_run` takes a run's copy as it stands, without mending or doubting it: the record was made from just that.
+    `altimeter` is what the run had, if its copy leaves that to the default.
     """
     name, path = str(name_or_path), Path(name_or_path)
     if isinstance(name_or_path, Path) or path.suffix.lower() == ".toml" or path.is_file():
-        return _load(name, path, seed, as_run)
+        return _load(name, path, seed, as_run, altimeter)
     from icestake.world import builtin  # its generators are slow to import
 
     with tempfile.TemporaryDirectory(prefix="icestake-") as folder:
-        return _load(name, builtin.write(name, Path(folder), seed=1 if seed is None else seed), seed, as_run)
+        path = builtin.write(name, Path(folder), seed=1 if seed is None else seed)
+        return _load(name, path, seed, as_run, altimeter)
 
 
-def _load(name: str, path: Path, seed: int | None, as_run: bool) -> Scenario:
+def _load(name: str, path: Path, seed: int | None, as_run: bool, altimeter: str | None) -> Scenario:
     settings = read_document(path, Settings)
     if seed is not None:
         settings = settings.model_copy(update={"seed": seed})
@@ -171,6 +175,9 @@ def _load(name: str, path: Path, seed: int | None, as_run: bool) -> Scenario:
     faults = select_all(settings.fault, stakes, settings.seed, path)
     has_relief = bool(np.ptp(stakes.z)) or stakes.vz_m_per_day is not None
     partings = Partings.of(settings.crevasse, stakes.xy, settings.terrain.map_scale) if settings.crevasse else None
+    files = _copy(settings, tables) | ({} if stakes is written else {"stakes.csv": stakes_csv(stakes)})
+    if altimeter and "altimeter" not in settings.terrain.model_fields_set:
+        settings = _with_terrain(settings, altimeter=altimeter)
     scenario = Scenario(
         name=name,
         seed=settings.seed,
@@ -191,7 +198,7 @@ def _load(name: str, path: Path, seed: int | None, as_run: bool) -> Scenario:
         errors_m=errors_m,
         ground=settings.ground,
         start=settings.start,
-        files=_copy(settings, tables) | ({} if stakes is written else {"stakes.csv": stakes_csv(stakes)}),
+        files=files,
         sources={key: each.absolute() for key, each in tables.items()},
     )
     if not as_run:
@@ -215,7 +222,11 @@ def _with_map_scale(settings: Settings, stakes: Stakes, path: Path) -> Settings:
         raise UserError(f"{path}: crs: {error}") from error
     if settings.readings is None and abs(scale - 1) <= TRUE_TO_SCALE:  # simulated ranges agree with either factor
         return settings
-    return settings.model_copy(update={"terrain": settings.terrain.model_copy(update={"map_scale": scale})})
+    return _with_terrain(settings, map_scale=scale)
+
+
+def _with_terrain(settings: Settings, **keys: Any) -> Settings:
+    return settings.model_copy(update={"terrain": settings.terrain.model_copy(update=keys)})
 
 
 def _check_positions(stakes: Stakes, path: Path, has_readings: bool) -> None:

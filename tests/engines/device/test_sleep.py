@@ -33,7 +33,8 @@ class Bench:
 
     def __init__(self, folder, monkeypatch, suspend=None, **keys):
         self.t_s, self.suspended_s, self.wakes, self.reports, self.deeds = 0.0, 0.0, [], [], {}
-        scenario = make(folder, STAKES, crs="EPSG:32632", start="2026-07-03", ranging={"answer_bytes": 0}, **keys)
+        keys |= {"ranging": {"answer_bytes": 0}, "terrain": {"altimeter": "fixed"}}
+        scenario = make(folder, STAKES, crs="EPSG:32632", start="2026-07-03", **keys)
         self.stack = ExitStack()
         kits = [Kit(self.stack.enter_context(closing(RadioPort()))) for _ in STAKES]
         self.air = AirServer(scenario, 1e-9, kits, [])

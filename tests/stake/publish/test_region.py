@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from dataclasses import replace
 from types import SimpleNamespace
 
 import numpy as np
@@ -10,8 +11,9 @@ import pytest
 from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.gnss.beacons import MAX_BEACONS
 from icestake.stake.model import model_of
+from icestake.stake.ports import DAY_S, TerrainSheet
 from icestake.stake.publish.region import CUT_OFF_ROUNDS, HINGE_RADIUS, TWIN_RADIUS, Publisher
-from icestake.stake.publish.slack import BESIDE_BIAS, RISK, bias_m, radius
+from icestake.stake.publish.slack import BESIDE_BIAS, RISK, bias_m, radius, tilt_m
 from tests.stake.net import MODEL, SHEET
 
 LARGE = model_of(SHEET, (-9e4, -9e4, 9e4, 9e4), 60.0)
@@ -79,9 +81,16 @@ def test_the_radius_leaves_its_risk_outside(freedom):
 
 
 def test_an_allowance_for_stale_altitudes_is_no_slack_for_motion():
-    level, tilted = publisher([lone(0.5)])[0], publisher([lone(0.5)])[0]
-    tilted.tilted_m = lambda *_: 4.0
-    assert tilted.publish(0.0, True).slack_m == level.publish(0.0, True).slack_m > 0
+    fixed = replace(MODEL, sheet=replace(SHEET, terrain=TerrainSheet(altimeter="fixed", max_slope_deg=30.0)))
+    level, tilted = (publisher([lone(0.5)], model)[0].publish(10 * DAY_S, True) for model in (MODEL, fixed))
+    assert tilted.region[0].a > level.region[0].a + 1 and tilted.slack_m == level.slack_m > 0
+
+
+@pytest.mark.parametrize(
+    ("altimeter", "slope_deg", "travel_m"), [("fixed", 30.0, 4.5), ("fixed", 10.0, 45.0), ("live", 30.0, 300.0)]
+)
+def test_nothing_is_added_for_tilt_at_first_or_on_gentle_ice_or_with_a_live_altimeter(altimeter, slope_deg, travel_m):
+    assert tilt_m(TerrainSheet(altimeter=altimeter, max_slope_deg=slope_deg), travel_m) == 0
 
 
 def test_less_evidence_means_more_slack():

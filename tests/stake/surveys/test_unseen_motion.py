@@ -153,10 +153,8 @@ def slipped_without_ranges(tmp_path, **terrain):
     return report, scores.usable[-1, beyond].mean()
 
 
-def test_ground_that_only_stakes_without_ranges_join_to_the_receivers_widens_too_and_reopens(tmp_path, request):
-    _, usable = slipped_without_ranges(tmp_path)
-    reason = "with fixed altitudes, a slip that no receiver shares is taken for ice that may have sunk"
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+def test_ground_that_only_stakes_without_ranges_join_to_the_receivers_widens_too_and_reopens(tmp_path):
+    _, usable = slipped_without_ranges(tmp_path, altimeter="fixed")
     assert usable > 0.5
 
 

@@ -109,8 +109,11 @@ class StakeFile(Table):
     @model_validator(mode="before")
     @classmethod
     def _start_from_realistic(cls, values: dict[str, Any]) -> dict[str, Any]:
-        tables = {name: values.get(name, {}) for name in REALISTIC}
-        return values | {name: REALISTIC[name] | table for name, table in tables.items() if isinstance(table, dict)}
+        """A stake has a live altimeter if its file names a port for one."""
+        has_port = isinstance(devices := values.get("devices"), dict) and "altimeter" in devices
+        usual = REALISTIC | {"terrain": REALISTIC["terrain"] | {"altimeter": "live" if has_port else "fixed"}}
+        tables = {name: values.get(name, {}) for name in usual}
+        return values | {name: usual[name] | table for name, table in tables.items() if isinstance(table, dict)}
 
     @field_validator("ranging")
     @classmethod
@@ -250,8 +253,9 @@ def config_text(
     if row is None:
         raise UserError(f"{scenario.name} has no stake {stake_id!r}; its first is {scenario.stakes.ids[0]!r}")
     usual = {"radio": "/dev/ttyUSB0", **({"gps": "/dev/ttyACM0"} if scenario.stakes.gps[row] else {}), "data": DATA}
-    usual |= {"altimeter": "/dev/ttyUSB1"} if scenario.sheet.terrain.altimeter == "live" else {}
+    shared = shared or shared_settings(scenario)
+    usual |= {"altimeter": "/dev/ttyUSB1"} if shared.get("terrain", {}).get("altimeter") == "live" else {}
     usual |= {"uplink": f"{devices.get('data', DATA)}/uplink"} if scenario.stakes.is_gateway(row) else {}
     altitude_m = float(scenario.ice.altitudes(scenario.stakes.planted_s[row], np.array([row]))[0])
     own = {"id": stake_id, "altitude_m": altitude_m, "devices": {**usual, **devices}}
-    return tomli_w.dumps(own | (shared or shared_settings(scenario)))
+    return tomli_w.dumps(own | shared)

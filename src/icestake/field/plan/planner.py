@@ -202,7 +202,7 @@ def plan_survey(
         "radio": {"range_m": range_m} | REALISTIC["radio"],
         "ranging": {"answer_bytes": RangingSheet.exchange_bytes // 2},
         "gps": REALISTIC["gps"],
-        "terrain": {"max_speed_m_per_day": float(bound), "altimeter": "fixed"} | REALISTIC["terrain"],
+        "terrain": {"max_speed_m_per_day": float(bound), "altimeter": "live"} | REALISTIC["terrain"],
     }
     stakes = with_group(stakes, LONE_GROUP, is_lone(xy, range_m))
     central = central_of(Survey(stakes, settings))

@@ -35,7 +35,7 @@ class Station:
         self.fitted = False  # it has a receiver, sound or not
         self.tie_m2: float | None = None  # the doubt about its links, once other GPS stakes have checked them
         self.least_tie_m = 0.0  # an error in all its links, which every baseline to it inherits
-        self.tilted_m = 0.0  # see `StaleAltitude`. The figure's places lie within it, which is two deviations
+        self.tilted_m = 0.0  # see `slack.tilt_m`. The figure's places lie within it, which is two deviations
         self.hinted_m = 0.0  # see `Hints.seconded_m`. Its beacon tells of that as a dispute, which is not flooded
         self.cleared = False  # several fixes agree with each other, and with the other receivers
         self._noise_m = 0.0  # of the track that was last announced

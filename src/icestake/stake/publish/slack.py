@@ -10,6 +10,7 @@ import math
 from icestake.stake.gnss.raim import SMALL_SURVEY_M
 from icestake.stake.gnss.receiver import district_m2
 from icestake.stake.model import Model
+from icestake.stake.ports import TerrainSheet
 
 RISK = 0.015  # that the error is beyond the radius
 BIAS = 2.4  # standard deviations of one fix and one range (journal/localization/a-dense-net-errs-as-one.md)
@@ -17,6 +18,7 @@ SHARED = 3.0  # deviations of the error that all receivers share, which would ta
 BESIDE_BIAS = 1.5  # standard deviations: so large a bias is rare, and seldom meets an error that is rare too
 MOTION_SHARE = 0.4  # of a semi-axis of 3 deviations. The ice moves one way, and 1.8 hold 95% of the error on that side
 MOTION_BIAS_SHARE = 0.17  # of the bias too, in a survey of many districts (journal/faults/slack-in-a-silence.md)
+HELD_M = 0.75  # of a tilt's error, which every region's slack holds anyway: a quarter of a usual semi-axis
 
 
 def bias_m(model: Model, track_m2: float = math.inf) -> float:
@@ -26,6 +28,17 @@ def bias_m(model: Model, track_m2: float = math.inf) -> float:
     """
     own_m = math.sqrt(district_m2(model, track_m2) + model.link_sigma_m**2)
     return math.hypot(BIAS * own_m, SHARED * model.sheet.gps.shared_sigma_m)
+
+
+def tilt_m(terrain: TerrainSheet, travel_m: float) -> float:
+    """What altitudes that were told at planting can do to a place, once the ice may have travelled so far.
+
+    A link that has tilted to the angle a is levelled too long by a share of up to sec a - 1, and no range shows it.
+    Only the last d of any slope holds links that were not on it before, so these errors sum to d (sec a - 1) at most.
+    """
+    if terrain.altimeter == "live":
+        return 0.0
+    return max((1.0 / math.cos(math.radians(terrain.max_slope_deg)) - 1.0) * travel_m - HELD_M, 0.0)
 
 
 def for_motion_m(model: Model, semi_axis_m: float, bias_m: float) -> float:

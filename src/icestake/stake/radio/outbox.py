@@ -15,7 +15,6 @@ _RANK = {
     wire.RANGES: 0.0,
     wire.PATCH: 1.0,
     wire.STRETCH: 1.0,
-    wire.TRAVEL: 1.0,
     wire.HAND: 1.5,
     wire.BEACONS: 2.0,
     wire.BASELINES: 2.5,

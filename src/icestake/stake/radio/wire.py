@@ -33,7 +33,8 @@ _MAX_PARTIAL = 32
 assert ADDRESS_BYTES == 6
 
 LEDGER, RANGES, PATCH, BEACONS, BASELINES, TIE_POINT, BELIEF, POSE, HAND, MOVED, INVITATION, ERA = range(12)
-STRETCH, ADRIFT, TIME, MISSING, TRAVEL, DISPUTE, HINT = range(12, 19)
+STRETCH, ADRIFT, TIME, MISSING = range(12, 16)
+DISPUTE, HINT = 17, 18
 CALL, TIMETABLE = 0x40, 0x41  # these sections come before all others, where a radio can see them
 EVERYONE = 0xFF  # in a call
 OF_A_MESH = TIE_POINT, BELIEF, INVITATION  # these mean nothing in a mesh of another ERA

@@ -62,10 +62,11 @@ def demo(seed: int) -> Survey:
 
 def frostmark(seed: int, small: bool = False) -> Survey:
     layout = replace(FROSTMARK, seed=seed)
+    terrain = FAST_BOUND | {"altimeter": "fixed"}
     if small:
         layout = replace(layout, stakes=600, gps=7, clusters=(80,), cluster_neighbours=50, ridge=36, storm=120)
-        return survey(layout, 160, terrain=FAST_BOUND, fault=[storm_fault("silence", 60, 40)])
-    return survey(layout, 480, terrain=FAST_BOUND, fault=[storm_fault("silence", 120, 240)])
+        return survey(layout, 160, terrain=terrain, fault=[storm_fault("silence", 60, 40)])
+    return survey(layout, 480, terrain=terrain, fault=[storm_fault("silence", 120, 240)])
 
 
 def frostmark_field(seed: int, small: bool = False) -> Survey:

@@ -1,25 +1,16 @@
 """Stakes that ride over a brink, from a slope of 5 degrees onto one of 25, and stay on the surface."""
 
-import math
-from types import SimpleNamespace
-
 import numpy as np
 import pytest
 
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
 from icestake.record.reader import Record
-from icestake.stake.gnss.beacons import SPEED_SIGMA
-from icestake.stake.integrity.stale_altitude import HELD_M, StaleAltitude
-from icestake.stake.model import model_of
-from icestake.stake.ports import DAY_S, DataSheet, Ellipse, TerrainSheet
-from icestake.stake.radio.outbox import Outbox
-from icestake.storage.memory import MemoryDisk
-from tests.stake.net import BOX
+from icestake.stake.ports import DAY_S
+from tests.stake.surveys.test_stake_in_the_sim import judged
 from tests.world import support
 
 DAYS, M_PER_DAY = 6, 9.7
-STRETCH = 1 / math.cos(math.radians(30)) - 1
 
 
 def surface_m(x):
@@ -68,7 +59,8 @@ def test_regions_hold_the_tilt_of_a_surge_whose_speed_they_have_no_record_of(tmp
         stakes.append({"x": x, "y": y, "z": float(surface_m(x)), "gps": int(n in (0, 4, 7, 10, 14))})
         stakes[-1] |= {"vx_m_per_day": 0.3, "vz_m_per_day": climb, "group": "low" if n >= 20 else ""}
     surge = {"kind": "surge", "factor": 60, "start_s": DAY_S, "duration_s": 3 * DAY_S, "select": {"all": True}}
-    keys = {"gps": {"interval_s": 1800}, "terrain": {"max_speed_m_per_day": 20}, "fault": [surge, fault]}
+    terrain = {"max_speed_m_per_day": 20, "altimeter": "fixed"}
+    keys = {"gps": {"interval_s": 1800}, "terrain": terrain, "fault": [surge, fault]}
     run_sim(support.make(tmp_path, stakes, {}, duration_s=6 * DAY_S, round_s=1800, **keys), tmp_path / "run", workers=1)
     report = check_runs([tmp_path / "run"], central=False)
     assert report.to_json()["promises"]["honest"]["holds"] and report.scores.error_m[-1].max() > 4
@@ -87,61 +79,15 @@ def test_regions_hold_the_tilt_of_ice_that_sinks_where_it_lies(tmp_path, altimet
     assert check_runs([tmp_path / "run"], central=False).to_json()["promises"]["honest"]["holds"]
 
 
-def allowance(disk, now_s, outbox=None, **terrain):
-    sheet = DataSheet(terrain=TerrainSheet(**{"max_slope_deg": 30.0} | terrain))
-    return StaleAltitude(disk, outbox or Outbox(), model_of(sheet, BOX, 60.0), now_s)
-
-
-def ride(stale, days, m_per_day, sigma_m_per_day=0.0):
-    table = np.full((1, SPEED_SIGMA + 1), sigma_m_per_day / DAY_S)
-    beacons = SimpleNamespace(sure_m_per_s=m_per_day / DAY_S, held={b"tag": SimpleNamespace(slot=0)}, table=table)
-    for t_s in np.arange(*days, 1 / 24) * DAY_S:
-        stale.update(t_s + 3600, 0.0, beacons)
-    return stale.error_m
-
-
-def test_the_travel_of_a_surge_outlasts_it_and_a_restart():
-    disk = MemoryDisk("a")
-    assert ride(allowance(disk, 0.0), (0, 10), 3.0) == pytest.approx(30 * STRETCH - HELD_M)
-    assert ride(allowance(disk, 12 * DAY_S), (12, 20), 1.0) == pytest.approx(40 * STRETCH - HELD_M, abs=0.15)
-
-
-def test_a_new_disk_counts_the_whole_survey_at_the_present_speed():
-    assert ride(allowance(MemoryDisk("a"), 19 * DAY_S), (19, 20), 1.0) == pytest.approx(20 * STRETCH - HELD_M)
-
-
-def test_it_counts_at_the_speed_bound_if_the_receivers_have_lost_their_tracks_too():
-    stale = allowance(MemoryDisk("a"), 19 * DAY_S)
-    assert ride(stale, (19, 19.01), 0.0, sigma_m_per_day=1.35) == pytest.approx(57 * STRETCH - HELD_M)
-
-
-@pytest.mark.parametrize(("terrain", "days"), [({}, 1.5), ({"altimeter": "live"}, 100), ({"max_slope_deg": 10.0}, 15)])
-def test_nothing_is_added_at_first_or_on_gentle_ice_or_with_a_live_altimeter(terrain, days):
-    assert ride(allowance(MemoryDisk("a"), 0.0, **terrain), (0, days), 3.0) == 0
-
-
-def test_a_new_disk_takes_a_neighbours_travel_and_passes_it_on():
-    first, second = Outbox(), Outbox()
-    ride(allowance(MemoryDisk("a"), 0.0, first), (0, 10), 3.0)
-    (word,), _ = first.waiting()
-    wiped, running = allowance(MemoryDisk("b"), 10 * DAY_S, second), allowance(MemoryDisk("c"), 0.0)
-    for stale in wiped, running:
-        stale.hear(None, b"junk")
-        stale.hear(None, word.body)
-    assert (wiped.error_m, running.error_m) == pytest.approx((30 * STRETCH - HELD_M, 0), abs=2 * STRETCH)
-    (passed,), is_worth_a_frame = second.waiting()
-    assert passed.body == word.body and is_worth_a_frame
-
-
-def test_nothing_is_said_of_the_first_metres():
-    ride(allowance(MemoryDisk("a"), 0.0, outbox := Outbox()), (0, 1.5), 3.0)
-    assert outbox.waiting() == ([], False)
-
-
-@pytest.mark.parametrize(("days", "travel_m"), [(20, 46), (0.01, 0)], ids=["a surge", "a replanting"])
-def test_a_new_place_counts_as_travel_as_far_as_the_ice_could_have_gone(days, travel_m):
-    stale = allowance(MemoryDisk("a"), 0.0)
-    stale.error_of(0.0, [Ellipse(0.0, 0.0, 2.0, 2.0, 0.0)])
-    stale.error_of(days * DAY_S / 2, [Ellipse(0.0, 0.0, 40.0, 40.0, 0.0)])
-    error_m = stale.error_of(days * DAY_S, [Ellipse(50.0, 0.0, 2.0, 2.0, 0.0)])
-    assert error_m == pytest.approx(max(travel_m * STRETCH - HELD_M, 0))
+def test_regions_hold_on_a_slab_that_tilts_about_its_receivers_with_fixed_altitudes(tmp_path):
+    """It has tilted by 15 degrees at the end, when every range is as it was at the start."""
+    stakes, tilt = [], np.exp(-1j * np.radians(15)) - 1
+    for n, (dx, dy) in enumerate(np.random.default_rng(1).uniform(-8, 8, (40, 2)).tolist()):
+        x, y = 40 * (n // 5 - 1) + dx, 40 * (n % 5) + dy
+        stakes.append({"x": x, "y": y, "z": 2000, "gps": int(n in (0, 4, 7, 10, 14))})
+        stakes[-1] |= {"vx_m_per_day": x * tilt.real / 15, "vz_m_per_day": x * tilt.imag / 15}
+    keys = {"gps": {"interval_s": 7200}, "terrain": {"altimeter": "fixed"}}
+    scenario = support.make(tmp_path, stakes, {}, duration_s=15 * DAY_S, round_s=7200, **keys)
+    report = judged(scenario, tmp_path / "run")
+    assert report.scores.covered[:60].mean() > 0.95 and report.scores.usable[30].mean() > 0.5
+    assert report.promises["honest"].holds
