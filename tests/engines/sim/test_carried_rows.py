@@ -14,6 +14,7 @@ from icestake.world.builtin.layout import Layout
 from icestake.world.builtin.scenarios import survey
 from icestake.world.scenario import load_scenario
 from tests.engines.sim.test_run import table
+from tests.stake.plots import Plot
 from tests.world.support import fault, make, pairs
 
 
@@ -87,3 +88,13 @@ def test_one_slip_among_carried_estimates_still_breaks_widening(tmp_path, monkey
     assert len(table(tmp_path / "run", "estimates")) <= 10
     breaches = check_runs(tmp_path / "run", central=False).promises["widening"].breaches
     assert {(each.clause, each.round) for each in breaches if each.round < 8} == {(clause, 7)}
+
+
+def test_a_stake_that_dies_among_carried_rows_leaves_no_cut_unanswered(tmp_path, monkeypatch):
+    """A map tells an alarm that was taken back from one that a restart forgot by the stake's row of that wake."""
+    monkeypatch.setattr(carried_rows, "WHOLE_ROUNDS", 20)
+    plot = Plot(5, 4, lambda z: 0 * z)
+    run_sim(plot.scenario(tmp_path, 300, fault=[plot.fault("crash", 200, None, plot.select([9]))]), tmp_path / "run", 1)
+    alarms = Survey([tmp_path / "run"]).link_alarms
+    assert any(each.kind == "cut" for each in alarms.raised(300 * 60))
+    assert not alarms.unanswered(300 * 60)

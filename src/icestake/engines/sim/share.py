@@ -261,7 +261,7 @@ class Share:
         for t_s, row, size_bytes in zip(*(column.tolist() for column in traffic), strict=True):
             self._record.traffic(t_s, ids[row], size_bytes)
         for row, t_s, output, wake_s, peers in zip(rows, times_s, outputs, next_s, asked, strict=True):
-            self._publish(row, t_s, output.estimate, wake_s, bool(peers))
+            self._publish(row, t_s, output.estimate, wake_s, bool(peers), len(output.alarms))
         self._take_news(times_s, [ids[row] for row in rows], outputs)
         return sent
 
@@ -315,11 +315,11 @@ class Share:
                 for stake, mark in marks:
                     stake.collected(mark)
 
-    def _publish(self, row: int, t_s: float, estimate: Estimate, wake_s: float, has_ranged: bool) -> None:
-        """`check` tells a question from an answer by the row that bears its time."""
+    def _publish(self, row: int, t_s: float, estimate: Estimate, wake_s: float, has_ranged: bool, alarms: int) -> None:
+        """`check` tells a question from an answer by the row that bears its time, and a map a clear from a restart."""
         device = self._devices[row]
         stop_s = device.events[-1].t_s if device.events else math.inf
-        is_needed = has_ranged and self._job.scenario.hardware.ranging.answer_bytes > 0
+        is_needed = alarms > 0 or (has_ranged and self._job.scenario.hardware.ranging.answer_bytes > 0)
         for each in self._carried_rows.rows(row, Row(t_s, estimate, wake_s), stop_s, is_needed):
             self._record.estimate(each.t_s, device.config.id, each.estimate, each.next_s)
 
