@@ -88,7 +88,7 @@ def _struck(scenario: Scenario, t_s: float, *kinds: str, slack_s: float = 0.0) -
 
 
 def _readings(scenario: Scenario, rng: np.random.Generator) -> Iterator[pa.Table]:
-    """Each link is ranged every two hours while it is in range, and its results are averaged at its own time of day."""
+    """Each link is ranged every hour while it is in range, and its results are averaged at its own time of day."""
     ice, ranging, count = scenario.ice, scenario.hardware.ranging, len(scenario.stakes)
     looks_s = np.linspace(0, scenario.duration_s, 5)
     a, b = np.divmod(np.unique(np.vstack([staged.pairs_of(ice.positions(t_s)) for t_s in looks_s]) @ (count, 1)), count)

@@ -4,7 +4,9 @@ import shapely
 from scipy.interpolate import RegularGridInterpolator
 
 from benchmarks import staged
+from benchmarks.staged_seasons import HEARD
 from icestake.stake.ports import DAY_S
+from icestake.stake.radio.link import RANGE_AGAIN_S
 
 
 def search(track, days, rng):
@@ -121,11 +123,13 @@ def test_a_short_fast_crevasse_is_not_taken_for_rough_flow(seed, length_m, m_per
     assert line.intersection(strips).length > 0.9 * line.length
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ten days can be too few to show 2 cm a day")
 def test_a_short_slow_crevasse_is_found_within_ten_days():
-    for rng in map(np.random.default_rng, range(5)):
+    """From the daily means of as many results as stakes take."""
+    for rng in map(np.random.default_rng, range(10)):
         flow = staged.Flow(staged.grid(16, 16, rng), 0.4, 0.02, length_m=150)
-        assert staged.on_line(search(flow, 10, rng), flow.line_at(10 * DAY_S)).any()
+        results = staged.readings(flow, np.arange(RANGE_AGAIN_S, 10 * DAY_S + 1, RANGE_AGAIN_S), rng, HEARD)
+        found = staged.search(flow, staged.daily_means(results), 10 * DAY_S, rng)
+        assert staged.on_line(found, flow.line_at(10 * DAY_S)).any()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is closed as stretching ice, but not listed")

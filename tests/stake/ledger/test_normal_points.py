@@ -56,12 +56,12 @@ def test_intervals_lengthen_up_to_a_day_as_the_room_for_readings_runs_short():
     for budget in (90_000, 9000, 4000, 2000):
         net = Sheared(sheet=replace(SHEET, radio=replace(SHEET.radio, budget_bytes_per_hour=budget)))
         counts.append(median(each.count for each in net.run(4 * DAY_ROUNDS).readings() if each.t_s > DAY_S))
-    assert counts[0] < counts[1] < counts[2] < counts[3] == 12
+    assert counts[0] < counts[1] < counts[2] < counts[3] == 24
 
 
-def test_a_calm_link_has_one_reading_a_day_of_twelve_results(week):
+def test_a_calm_link_has_one_reading_a_day_of_24_results(week):
     late = [each for each in week.readings() if each.t_s > 3 * DAY_S]
-    assert 3 * 3 <= len(late) <= 3 * 5 and sorted(each.count for each in late)[len(late) // 3] == 12
+    assert 3 * 3 <= len(late) <= 3 * 5 and sorted(each.count for each in late)[len(late) // 3] == 24
 
 
 def test_a_normal_point_is_the_mean_of_results_from_its_own_interval(week):

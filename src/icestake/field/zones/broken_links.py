@@ -23,7 +23,6 @@ from icestake.field.zones.trail import Trail
 from icestake.field.zones.unanswered import raised_s
 from icestake.record.alarms import Standing
 from icestake.stake.ports import DAY_S
-from icestake.stake.radio.link import RANGE_AGAIN_S
 from icestake.stake.uplink.departures import SHEAR
 
 # Lengths, in radio ranges:
@@ -35,6 +34,7 @@ _LEAP = 0.25  # more than the errors of two rough places. Many links outlast a n
 _FEWEST_TORN, _FEWEST_FRESH = 4, 3
 _OVERDUE_HOPS, _BREAK_HOPS = 5, 3
 _NEWEST_READINGS = 4  # a link that grew within these may span a gap that no step has yet confirmed
+_LEAST_GAP_S = 7200.0  # a link's next reading is never due sooner
 _AS_OLD_S = 900.0  # links that began together have had their first readings within this time
 
 
@@ -68,7 +68,7 @@ def torn_links(
             broke_s[rows] = np.maximum(broke_s[rows], steps.to_s.min())
             rows = rows[~is_cut[rows]]
             whole_s[rows] = np.maximum(whole_s[rows], steps.from_s.max())
-    gap_s, busy_s = max(links.last_gap_s(t_s), RANGE_AGAIN_S), _ranged_on_s(links, sound_s, len(xy))
+    gap_s, busy_s = max(links.last_gap_s(t_s), _LEAST_GAP_S), _ranged_on_s(links, sound_s, len(xy))
     busy_s = np.minimum(busy_s[links.a], busy_s[links.b])
     overdue = np.flatnonzero((length_m <= _IN_EARSHOT * range_m) & (newest_s < busy_s - gap_s / 2))
     unread = np.flatnonzero(is_near & (newest_s < broke_s))
@@ -90,7 +90,7 @@ def torn_links(
 def parted_links(links: Histories, t_s: float, trail: Trail, cut_s: np.ndarray, map_scale: float) -> Suspects:
     """Those whose ends have leapt apart since they were last read, and are still apart, whatever joins them now."""
     link, sound_s, seen_s = _leaps(links, t_s, trail, cut_s, map_scale)
-    due_s = np.minimum(sound_s + max(links.last_gap_s(t_s), RANGE_AGAIN_S), seen_s)
+    due_s = np.minimum(sound_s + max(links.last_gap_s(t_s), _LEAST_GAP_S), seen_s)
     return Suspects(link, sound_s, np.where((links.newest_s(t_s) < cut_s)[link], cut_s[link], due_s))
 
 

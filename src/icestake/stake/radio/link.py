@@ -14,7 +14,7 @@ from icestake.stake.ports import DAY_S, Reading
 KEPT_READINGS = 8
 LEAST_NOISE_M = 0.05
 RANGE_AGAIN_M = 0.6  # a link is ranged again when the fastest ice could have moved this far ...
-RANGE_AGAIN_S = 7200.0  # ... or after this long
+RANGE_AGAIN_S = 3600.0  # ... or after this long. See journal/crevasses/a-range-an-hour.md
 # Shares of the speed bound: a link's rate and that rate's change in a day, on most ice and in a shear margin. The first
 # is over ten times a real link's: the mesh averages the links' noise away, but adds up their lags.
 CALM, LIVELY = (0.15, 0.005), (0.3, 0.06)

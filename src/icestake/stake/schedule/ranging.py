@@ -17,7 +17,7 @@ from icestake.stake.ledger.packing import TICK_S
 from icestake.stake.model import Model
 from icestake.stake.ports import DAY_S, Logged, Reading
 from icestake.stake.radio.budget import Budget
-from icestake.stake.radio.link import RANGE_AGAIN_S, LinkRange, noise_m
+from icestake.stake.radio.link import LinkRange, noise_m
 from icestake.stake.radio.neighbours import CHECKED, MAX_PEERS, MODES, MUTUAL, NO_SLOT, UNLUCKY_TRIES, Neighbours, Peer
 from icestake.stake.schedule.interval import Interval, Result
 from icestake.stake.schedule.ration import Ration
@@ -47,6 +47,7 @@ REPLAN_ROUNDS = 60
 MOST_REST_ROUNDS = 30  # between tries of a link that keeps failing
 BEYOND_REST_ROUNDS = 30, 480  # the same for a stake that seems out of reach: at first, and at most
 PRESSING_CHECKS = 3  # after a boot
+LONG_ROUND_S = 7200.0  # such rounds leave bytes for both ends to range a link in each
 
 
 class Ranger:
@@ -492,13 +493,13 @@ class Ranger:
     def _is_mine(self, peer: Peer) -> bool:
         """Whether this end keeps the link's regular times. Long rounds leave bytes for both ends."""
         own = self._neighbours.address
-        if self._model.round_s >= RANGE_AGAIN_S or not self._neighbours.table[peer.slot, MUTUAL]:
+        if self._model.round_s >= LONG_ROUND_S or not self._neighbours.table[peer.slot, MUTUAL]:
             return True
         return ((own ^ peer.address) >> 20 & 1) == (own > peer.address)
 
     def _asks_first(self, peer: Peer) -> bool:
         """In a crowd it is the higher address, which the lower may not count as a peer."""
         neighbours = self._neighbours
-        if neighbours.crowded and neighbours.table[peer.slot, MUTUAL] and self._model.round_s < RANGE_AGAIN_S:
+        if neighbours.crowded and neighbours.table[peer.slot, MUTUAL] and self._model.round_s < LONG_ROUND_S:
             return neighbours.address > peer.address
         return self._is_mine(peer)
