@@ -61,10 +61,11 @@ class Net:
     def boot(self, name: str, wiped: bool = False) -> None:
         if wiped:
             self.disks[name] = MemoryDisk(name)
-        config = StakeConfig(
-            name, 0.0, BOX, ROUND_S, self.sheet, self.without, self._replayed, mark=self.marks.get(name)
-        )
+        told = name, 0.0, BOX, ROUND_S, self.sheet, self.without, self._replayed
+        config = StakeConfig(*told, mark=self.marks.get(name), just_planted=name not in self.stakes)
         self.stakes[name], self._inboxes[name] = Stake(config, self.disks[name], self.rounds * ROUND_S), []
+        if not self.gps:  # nothing else could, and it would take no reading
+            self.stakes[name].clock._prove()
 
     def run(self, rounds: int) -> "Net":
         for _ in range(rounds):
@@ -105,7 +106,7 @@ class Net:
         elif name in self.gps and self.rounds % round(self.sheet.gps.interval_s / ROUND_S) == 0:
             fix = self._place(name, now_s) + _noise(self._rng, self.sheet.gps.sigma_m)
             fix += _noise(random.Random(f"{self._seed} {name}"), self.sheet.gps.bias_sigma_m)
-            fixes = [Fix(now_s, fix.real, fix.imag)]
+            fixes = [Fix(now_s, fix.real, fix.imag, now_s)]
         output = stake.speak(
             [self._range_m(name, self._names.get(peer)) for peer in stake.listen(now_s, frames, fixes)]
         )

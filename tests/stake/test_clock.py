@@ -14,7 +14,7 @@ from icestake.stake.clock.slew import Slew
 from icestake.stake.clock.timekeeper import Timekeeper
 from icestake.stake.ledger.disk import Changes
 from icestake.stake.model import model_of
-from icestake.stake.ports import DataSheet, Ellipse, Estimate, Frame, RadioSheet, StakeConfig
+from icestake.stake.ports import DataSheet, Ellipse, Estimate, Fix, Frame, RadioSheet, StakeConfig
 from icestake.stake.radio import wire
 from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.wire import Message
@@ -270,8 +270,8 @@ def test_the_age_is_exact_again_once_a_neighbour_vouches_for_the_time():
     restarted = Timekeeper(model, disk, 1, 9600.0)
     restarted.wake(9600.0, 0.0, [], [])
     assert 600 < restarted.vouch(estimate).age_s <= 9600
-    for each, timer_s in ((witness, 9660.0), (restarted, 60.0)):
-        each.wake(9660.0, timer_s, [], [])
+    witness.wake(9660.0, 9660.0, [], [Fix(9660.0, 0.0, 0.0, 9660.0)])
+    restarted.wake(9660.0, 60.0, [], [])
     restarted.agreeing([Message(0, 0, 9660.0, 0, b"", False, witness.tick)])
     assert restarted.vouch(estimate._replace(age_s=660.0)).age_s == 660
 
@@ -473,21 +473,6 @@ def test_the_loss_of_both_disk_and_clock_leaves_regions_honest_and_only_the_epoc
     assert promises["honest"].holds and promises["widening"].counts.keys() <= {"epoch"}
 
 
-@pytest.mark.parametrize("first_round", [8, 16, 30])
+@pytest.mark.parametrize("first_round", [3, 8, 16, 30, 56])
 def test_the_budget_outlasts_the_loss_of_both_disk_and_clock(tmp_path, first_round):
     assert lose_disk_and_clock(tmp_path, first_round)["budget"].holds
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it spends before any receiver has shown the hour")
-@pytest.mark.parametrize("first_round", [3, 56])
-def test_it_does_so_very_early_and_late_in_the_first_hour(tmp_path, first_round):
-    assert lose_disk_and_clock(tmp_path, first_round)["budget"].holds
-
-
-def test_the_debt_of_a_false_start_outlasts_another_change_of_time():
-    budget = Budget(RadioSheet(), ROUND_S, 0.0)
-    budget.spend(budget.refill(120.0))
-    budget.skip_to(960.0, was_false_start=True)
-    assert not budget.refill(1020.0)
-    budget.skip_to(9000.0)
-    assert not budget.refill(9120.0) and budget.refill(9600.0)

@@ -2,7 +2,6 @@
 
 import pytest
 
-from icestake.stake.clock.poll import TIED_ROUNDS, Poll
 from icestake.stake.ports import DAY_S
 from tests.stake.net import ROUND_S
 from tests.stake.schedule.watched import Watched, during
@@ -40,14 +39,4 @@ def test_sound_clocks_outvote_the_wrong_ones_that_were_planted_first(tmp_path, w
     assert alarmed == set(NAMES[:wrong])
     assert run.report.series["usable_share"][-1] >= 0.9
     acks = run.report.run.record.table("acks").to_pylist()
-    assert wrong > 1 or all(row["last_s"] <= row["t_s"] + 100 for row in acks)  # several begin as the majority
-
-
-def test_a_tie_between_two_clocks_holds_readings_up_only_for_a_while():
-    poll = Poll(1, 0.0, 76.0)
-    poll.review(0.0)
-    poll.hear(2, 3600.0, 10)
-    assert poll.is_tied(0.0, 10) and not poll.is_tied(0.0, 10 + TIED_ROUNDS)
-    poll.hear(3, 1.0, 11)
-    poll.review(0.0)
-    assert not poll.is_tied(0.0, 11)
+    assert all(row["last_s"] <= row["t_s"] + 100 for row in acks)

@@ -15,16 +15,20 @@ ROLLOVER_S = 1024 * 7 * DAY_S
 BOOT_S, COUNT = 90 * DAY_S, 20
 
 
-def chain(clock_error_s, receivers, rounds=80, drift_ppm=0.0):
+def chain(clock_error_s, receivers, rounds=80, drift_ppm=0.0, later=None):
     """Each stake hears one on either side. `receivers` has their errors by place. Returns each round's errors too."""
     model = model_of(DataSheet(radio=RadioSheet(clock_drift_ppm=drift_ppm)), BOX, ROUND_S)
     keepers = [Timekeeper(model, MemoryDisk("a"), n, BOOT_S + clock_error_s) for n in range(COUNT)]
-    said, errors_s = [], []
+    said, errors_s, booted_s = [], [], [0.0] * COUNT
     for number in range(1, rounds + 1):
         true_s = BOOT_S + (timer_s := number * ROUND_S)
+        if later and number == 40:
+            receivers = later
+            for own in 3, 9:
+                keepers[own], booted_s[own] = Timekeeper(model, MemoryDisk("a"), own, true_s), timer_s
         for own, keeper in enumerate(keepers):
             fixes = [Fix(true_s + clock_error_s, 0.0, 0.0, true_s + receivers[own])] if own in receivers else []
-            keeper.wake(true_s + clock_error_s, timer_s, [], fixes * (number % 10 == 0))
+            keeper.wake(true_s + clock_error_s, timer_s - booted_s[own], [], fixes * (number % 10 == 0))
             heard_s, near = keeper.now_s - 59, [each for each in said if abs(each[0] - own) == 1]
             keeper.agreeing([wire.Message(n, 0, heard_s, 0, body, False, tick) for n, tick, body in near])
             keeper.settle()
@@ -43,8 +47,10 @@ def test_two_receivers_at_the_ends_set_the_time_of_all(error_s):
 @pytest.mark.parametrize(
     "receivers", [{3: DAY_S}, {3: DAY_S, 9: -3600}, {3: -ROLLOVER_S, 9: -ROLLOVER_S}, {3: ROLLOVER_S, 9: ROLLOVER_S}]
 )
-def test_a_lone_or_impossible_date_moves_no_time(receivers):
+def test_a_lone_or_impossible_date_moves_no_time_and_proves_none(receivers):
     keepers, errors_s = chain(0.0, receivers)
+    assert not any(map(any, errors_s)) and not any(each.may_date for each in keepers)
+    keepers, errors_s = chain(0.0, receivers | {COUNT - 1: 0.0})
     assert not any(map(any, errors_s)) and all(each.may_date for each in keepers)
 
 
@@ -58,8 +64,10 @@ def test_a_receiver_that_agrees_with_the_clocks_wins_against_two_that_do_not():
     assert errors_s[-1] == pytest.approx([0] * COUNT, abs=10)
 
 
-def test_a_seasons_drift_restarts_nobody():
-    assert chain(400.0, {0: 0.0, 5: 0.0}, drift_ppm=50)[1][-1] == pytest.approx([400] * COUNT)
+def test_a_seasons_drift_restarts_nobody_whose_time_was_proven():
+    """From round 40 the receivers are as far off as the drift allows, and two that restart then object."""
+    keepers, errors_s = chain(0.0, {0: 0.0, 5: 0.0}, drift_ppm=50, later={0: 400.0, 3: 400.0, 9: 400.0})
+    assert not any(map(any, errors_s)) and all(each.may_date for each in keepers)
 
 
 @pytest.mark.parametrize("step_s", [86400, 3600])
@@ -81,9 +89,33 @@ def test_no_reading_is_misdated_far_from_receivers_after_all_restart_with_one_wr
     assert {row["stake"] for row in acks if row["last_s"] > 13 * ROUND_S} & set(plot.ids[-4:])
 
 
-def test_readings_wait_only_so_long_where_no_receiver_is_heard():
-    assert not any(each.may_date for each in chain(0.0, {}, 15)[0])
-    assert all(each.may_date for each in chain(0.0, {}, 41)[0])
+def test_readings_wait_for_ever_where_no_receiver_is_heard():
+    assert not any(each.may_date for each in chain(0.0, {}, 200)[0])
+
+
+@pytest.mark.parametrize(
+    ("off_rounds", "step_s", "outage_rounds"),
+    [(3, 86400, 45), (3, 240, 0), (30, -1700, 8), (0, 3600, 45), (0, 240, 0)],
+    ids=["late word", "small error", "hidden downtime", "first boot, late word", "first boot, small error"],
+)
+def test_no_reading_is_dated_before_a_receiver_has_proved_the_time(tmp_path, off_rounds, step_s, outage_rounds):
+    plot, everyone, from_round = Plot(4, 3, lambda z: 0.5 + 0 * z), {"all": True}, 10 * bool(off_rounds)
+    back_round = from_round + off_rounds
+    faults = [plot.fault("clock", from_round, None, everyone, step_s=step_s)]
+    faults += [plot.fault("crash", from_round, off_rounds, everyone)] * bool(off_rounds)
+    faults += [plot.fault("gps_outage", back_round, outage_rounds, everyone)] * bool(outage_rounds)
+    report = judged(plot.scenario(tmp_path, back_round + outage_rounds + 45, fault=faults), tmp_path / "run")
+    acks = [row for row in report.run.record.table("acks").to_pylist() if row["last_s"] > from_round * ROUND_S]
+    assert {row["a"] for row in acks} | {row["b"] for row in acks} == set(plot.ids)
+    assert all((back_round + outage_rounds) * ROUND_S <= row["last_s"] <= row["t_s"] + 10 for row in acks)
+    assert report.series["usable_share"][-1] >= 0.9
+
+
+def test_the_proof_crosses_a_resting_survey_at_about_a_hop_a_round(tmp_path):
+    plot, everyone = Plot(16, 2, lambda z: 0.5 + 0 * z, among=lambda z: z.real < -200), {"all": True}
+    faults = [plot.fault("gps_outage", 0, 39, everyone)]
+    acks = judged(plot.scenario(tmp_path, 56, fault=faults), tmp_path / "run").run.record.table("acks")
+    assert set(acks["a"].to_pylist()) | set(acks["b"].to_pylist()) == set(plot.ids)
 
 
 @pytest.mark.parametrize("seed", [1, 2])

@@ -51,7 +51,9 @@ def _rehearse() -> Script:
     has_news(empty, empty, empty, empty, 0.0, 0.0)  # only stakes among many links do
     hop_noise(np.zeros(8, complex), 1.0)  # only stakes at a neck do
     strain.shown(0j, empty, new_clouds(1, 1), np.zeros(0), 1.0)  # only stakes whose links leave their trends do
-    configs = [StakeConfig(f"rehearsal {i}", 0.0, _BOX, 60.0, DataSheet()) for i in range(len(_PLACES))]
+    configs = [
+        StakeConfig(f"rehearsal {i}", 0.0, _BOX, 60.0, DataSheet(), just_planted=True) for i in range(len(_PLACES))
+    ]
     stakes = [Stake(config, MemoryDisk(config.id), 0.0) for config in configs]
     place_of = {stake.address: place for stake, place in zip(stakes, _PLACES, strict=True)}
     inboxes: list[list[Frame]] = [[] for _ in stakes]
@@ -59,7 +61,7 @@ def _rehearse() -> Script:
     for wake in range(_ROUNDS * len(stakes)):
         i, now_s = wake % len(stakes), 60.0 * (1 + wake / len(stakes))
         here, frames, inboxes[i] = _PLACES[i], inboxes[i], []
-        fixes = [Fix(now_s, here.real, here.imag)] if i in _WITH_GPS else []
+        fixes = [Fix(now_s, here.real, here.imag, now_s)] if i in _WITH_GPS else []
         ranges_m = [abs(place_of[peer] - here) for peer in stakes[i].listen(now_s, frames, fixes)]
         payloads = stakes[i].speak(ranges_m).payloads
         if i == 0:

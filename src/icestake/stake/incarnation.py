@@ -174,8 +174,9 @@ class Incarnation:
             load = self.ledger.load
             is_hub = load.is_hub or (neighbours.crowded and not (neighbours.listens or load.hushed))
             self._budget.hear((message.sender for message in messages), is_hub, load.refillers, rounds)
-        if self._failure_detector.look(now_s, messages) or now_s >= self._errand_s:
+        if self._failure_detector.look(now_s, messages) or now_s >= self._errand_s or clock.owes_word:
             gear.stir(ON_ERRAND)
+        self._outbox.is_missed |= clock.owes_word
         self._mapper.lease.hear_messages(now_s, all_heard)
         if self._mapper.lease.is_check_asked:
             self._mapper.lease.is_check_asked = False
@@ -421,7 +422,6 @@ class Incarnation:
         self.notes += notes
         for reading in fresh:
             if reading.b == self._address:
-                self._clock.note_ranged(reading.last_s)
                 wait_s = max(LISTENER_ROUNDS * self._model.round_s, LISTENER_SPANS * (reading.lead_s + reading.lag_s))
                 self._listened_until_s = max(self._listened_until_s, self._now_s + wait_s)
             elif self.ledger.is_unanswered(reading):
@@ -444,6 +444,9 @@ class Incarnation:
         dated = [each for each in readings if each.last_s <= newest_s]
         self._mapper.take(dated, self._clock.now_s)
         self.read += dated
+        for reading in () if self._model.replayed else dated:
+            if not reading.key and self._address in reading[:2]:
+                self._clock.note_ranged(reading.first_s)
         dated = [each for each in dated if each.first_s >= self._moved_s - 0.5 * self._model.round_s]
         self._failure_detector.take(dated)
         return dated

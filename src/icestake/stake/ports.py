@@ -144,7 +144,7 @@ class StakeConfig:
     replayed: bool = False  # ranging returns field readings from a file, each of which is kept as it is
     survey: str = ""  # its name, start and CRS, which keep it apart from others on the same channel
     is_gateway: bool = False  # it has an uplink to the office
-    head_start: bool = True  # its budget may run ahead in the survey's first hour, on the word of its clock
+    just_planted: bool = False  # told at one boot alone: it has sent nothing for an hour, so it may take a head start
     receipt_key: bytes = b""  # with one, it believes only receipts that the office has sealed for it
     mark: Mark | None = None
 

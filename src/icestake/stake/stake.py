@@ -35,10 +35,10 @@ class Stake:
     def __init__(self, config: StakeConfig, disk: Disk, now_s: float) -> None:
         model = model_of(config.sheet, config.box, config.round_s, config.replayed)
         self.address, self.alarms = address(config.id), Alarms()
-        self._clock = Timekeeper(model, disk, self.address, now_s)
+        self._clock = Timekeeper(model, disk, self.address, now_s, config.just_planted)
         is_restart = self._clock.now_s >= FIRST_BOOT_ROUNDS * config.round_s
         self._altitude_m: float | None = None  # by a live altimeter
-        self._transmitter = Transmitter(config, self._clock.budget_s, is_restart)
+        self._transmitter = Transmitter(config, self._clock.budget_s)
         self._budget = self._transmitter.budget
         self.seed = survey_seed(model, config.survey)
         self._halt = Halt(model, self._budget, self.seed)

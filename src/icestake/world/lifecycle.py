@@ -23,6 +23,7 @@ class Event(NamedTuple):
     action: Action
     row: int
     fault: int = -1
+    is_planting: bool = False  # the stake's first boot, at which it is told so
 
 
 def events(scenario: Scenario, rows: np.ndarray) -> list[Event]:
@@ -42,7 +43,7 @@ def _life(row: int, planted_s: float, faults: list[tuple[int, Fault]]) -> Iterat
     for _, fault in faults:
         times |= {fault.start_s, fault.end_s, fault.start_s / 2}
     crashes = [(number, fault) for number, fault in faults if fault.acts_as == "crash"]
-    alive = frozen = False
+    alive = frozen = has_run = False
     for t_s in sorted(times):
         yield from (Event(t_s, "snapshot", row, n) for n, f in crashes if f.disk == "old" and f.start_s / 2 == t_s)
         for number, fault in crashes:
@@ -54,8 +55,8 @@ def _life(row: int, planted_s: float, faults: list[tuple[int, Fault]]) -> Iterat
                     yield Event(t_s, "wipe" if fault.disk == "empty" else "restore", row, number)
         in_force = any(fault.start_s <= t_s < fault.end_s for _, fault in faults)
         if not alive and not in_force and t_s >= planted_s:
-            alive = True
-            yield Event(t_s, "boot", row)
+            yield Event(t_s, "boot", row, is_planting=not has_run)
+            alive = has_run = True
         elif alive and frozen != in_force:
             frozen = not frozen
             yield Event(t_s, "pause" if frozen else "resume", row)

@@ -40,6 +40,14 @@ def gga(lon, lat, quality=1, satellites=9, hdop=0.9, talker="GN", t_s=43200.0):
     return sentence(f"{talker}GGA,{time},{place},{quality},{satellites},{hdop},800.0,M,30.0,M,,")
 
 
+def rmc(t_s, status="A", mode="A"):
+    """`t_s` is Unix time."""
+    time = datetime.fromtimestamp(t_s, UTC)
+    return sentence(
+        f"GNRMC,{time.strftime('%H%M%S.%f')[:9]},{status},4630.0,N,00800.0,E,0.0,0.0,{time:%d%m%y},,,{mode}"
+    )
+
+
 def sentence(body):
     return f"${body}*{reduce(xor, body.encode()):02X}\r\n".encode()
 
@@ -222,5 +230,7 @@ class Bench:
             if computer.gps:
                 ((x, y),) = self._receivers.positions(np.array([row]), np.array([t_s]))
                 wrong = self._to_degrees(x + 40, y)  # first, so that a careless stake would take it
+                t_s += self.scenario.start.timestamp()
+                computer.gps.write(rmc(t_s))
                 damaged = gga(*wrong, t_s=t_s).replace(b",800.0,", b",801.0,")
                 computer.gps.write(gga(*wrong, quality=6, t_s=t_s) + damaged + gga(*self._to_degrees(x, y), t_s=t_s))

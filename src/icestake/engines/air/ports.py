@@ -7,6 +7,7 @@ import tty
 from contextlib import suppress
 from datetime import datetime
 from pathlib import Path
+from typing import Any
 
 from pynmeagps import GET, NMEAMessage
 
@@ -75,8 +76,18 @@ class SensorPort:
         os.close(self._far)
 
 
+def rmc(longitude: float, latitude: float, time: datetime) -> bytes:
+    """The date, without which no stake takes a reading."""
+    dated = {"time": time.time(), "date": time.date(), "status": "A", "posMode": "A", "navStatus": "V"}
+    return NMEAMessage("GN", "RMC", GET, hpnmeamode=True, **dated, **_place(longitude, latitude)).serialize()
+
+
+def _place(longitude: float, latitude: float) -> dict[str, Any]:
+    return {"lat": latitude, "NS": "NS"[latitude < 0], "lon": longitude, "EW": "EW"[longitude < 0]}
+
+
 def gga(longitude: float, latitude: float, time: datetime) -> bytes:
     """A plain fix from nine satellites."""
-    place = {"lat": latitude, "NS": "NS"[latitude < 0], "lon": longitude, "EW": "EW"[longitude < 0]}
+    place = _place(longitude, latitude)
     fix = NMEAMessage("GN", "GGA", GET, hpnmeamode=True, time=time.time(), quality=1, numSV=9, HDOP=0.9, **place)
     return fix.serialize()

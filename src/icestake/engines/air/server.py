@@ -9,7 +9,7 @@ from pathlib import Path
 
 import numpy as np
 
-from icestake.engines.air.ports import RadioPort, SensorPort, gga
+from icestake.engines.air.ports import RadioPort, SensorPort, gga, rmc
 from icestake.engines.device.clock import Clock
 from icestake.engines.device.radio import pack
 from icestake.engines.device.sleep_lines import Hold, unpack_sleep, unpack_windows
@@ -210,4 +210,5 @@ class AirServer:
     def _tell_place(self, kit: Kit, x: float, y: float, t_s: float) -> None:
         if kit.gps:
             longitude, latitude = self._project(x, y, direction="INVERSE")
-            kit.gps.write(gga(longitude, latitude, self._start + timedelta(seconds=t_s)))
+            told = longitude, latitude, self._start + timedelta(seconds=t_s)
+            kit.gps.write(rmc(*told) + gga(*told))

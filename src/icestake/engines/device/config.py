@@ -207,9 +207,7 @@ def config_of(file: StakeFile, path: Path) -> Config:
     )
     whole = {key: str(path.parent.absolute() / name) for key, name in names.items() if not name.startswith(UDP)}
     designation = designation_of(file.survey, file.start, file.crs)
-    told = StakeConfig(
-        file.id, file.altitude_m, (x0, y0, x1, y1), file.round_s, sheet, survey=designation, head_start=False
-    )
+    told = StakeConfig(file.id, file.altitude_m, (x0, y0, x1, y1), file.round_s, sheet, survey=designation)
     owner, _, key = (file.receipt_key or "").partition("-")
     if owner == f"{address(file.id):012x}":  # a copy of another stake's file would believe no receipt
         told = dataclasses.replace(told, receipt_key=bytes.fromhex(key))

@@ -203,7 +203,7 @@ class Supervisor:
         elif self._first_step:
             log.warning("joining the run in round %d", self._first_step // SLOTS)
         for emulator in self._emulators:
-            emulator.order("prepare", self._first_step)
+            emulator.order("prepare", self._first_step, self._share.is_rejoining or last_published_s is not None)
         self._serve_until_idle()
         self._pace.start(time.time())
         self.health.start(wait_s := max(self._pace.wait_s(time.time()), 0.0))

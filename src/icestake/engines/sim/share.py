@@ -6,6 +6,7 @@ import resource
 import time
 from collections import deque
 from collections.abc import Callable, Iterable
+from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple, TypeVar, cast
 
@@ -100,6 +101,7 @@ class _Device:
                 self.is_paused = event.action == "pause"
             if event.action == "boot":
                 self.booted_s, boot_s = event.t_s, self.clock.read(event.t_s)
+                self.config = replace(self.config, just_planted=event.is_planting)
             elif event.action == "kill":
                 self.stake = boot_s = None
             elif event.action == "snapshot":

@@ -9,13 +9,13 @@ from typing import NamedTuple
 from icestake.stake.ledger.disk import Changes, Disk, DiskError
 from icestake.stake.model import Model
 from icestake.stake.ports import DAY_S
-from icestake.stake.radio.bucket import RUSH_S, WINDOW_S
+from icestake.stake.radio.bucket import RUSH_S
 
 LEASE_ROUNDS = 20  # an entry is written at least this often
 UNKNOWN_DOWNTIME_S = 365 * DAY_S  # the longest that is allowed for
 UNSEEN_SHARE = 2 / 3  # of the time for which a disk has had evidence
-MOST_CLOCK_ERROR_S = 150.0  # clocks that are worse than this are not trusted to agree, or to know the first hour
-_SLOT, _WAIT_SLOT = "clock", "clock wait"
+MOST_CLOCK_ERROR_S = 150.0  # clocks that are worse than this are not trusted to agree
+_SLOT = "clock"
 _ENTRY = struct.Struct("<7d")
 _WAKE = struct.Struct("<2d")
 _LEAD_SLOT, _LEAD = "clock lead", struct.Struct("<d")
@@ -27,24 +27,15 @@ class Entry(NamedTuple):
     epoch: float  # no higher one is published before the next entry
     doubt_s: float  # what was added to the last estimate's age; below zero only if there has never been evidence
     blind_s: float  # how much later than its own time the next life's first region must allow it to be
-    budget_s: float  # the budget's own time
+    budget_s: float  # the budget's own time: see `Timekeeper.budget_s`
     first_s: float  # survey time of this disk's first entry
 
 
-def save(disk: Disk, entry: Entry, evidence_s: float | None = None, awaits_word: bool = False) -> None:
+def save(disk: Disk, entry: Entry, evidence_s: float | None = None) -> None:
     data = _ENTRY.pack(*entry)
     slots = [(_SLOT, data + zlib.crc32(data).to_bytes(4, "little"))]
-    if awaits_word != awaited_word(disk):
-        slots.append((_WAIT_SLOT, b"\x01" * awaits_word))
     with contextlib.suppress(DiskError):  # the ledger reports a failing disk
         disk.commit(Changes(evidence_s=evidence_s, slots=slots))
-
-
-def awaited_word(disk: Disk) -> bool:
-    """Whether readings were waiting for word of a receiver at the last entry."""
-    with contextlib.suppress(DiskError):
-        return bool(disk.slot(_WAIT_SLOT))
-    return False
 
 
 def save_lead(disk: Disk, lead_s: float) -> None:
@@ -79,11 +70,6 @@ def has_entry(disk: Disk) -> bool:
     return _load(disk) is not None
 
 
-def last_time_s(disk: Disk) -> float:
-    """Of its last entry or wake. On a new disk it is the survey's start."""
-    return max(last.time_s, _last_wake_s(disk, last)) if (last := _load(disk)) else 0.0
-
-
 def note_wake(disk: Disk, entry_s: float, now_s: float) -> None:
     """The note names the last entry by its time, so it counts for no other."""
     disk.jot(_WAKE.pack(entry_s, now_s))
@@ -103,17 +89,16 @@ def unseen_s(last: Entry, evidence_s: float | None, lease_s: float) -> float:
     return min(max(lease_s - last.doubt_s, UNSEEN_SHARE * lived_s), lived_s, DAY_S)
 
 
-def at_boot(disk: Disk, clock_s: float, model: Model, tolerance_s: float) -> tuple[Entry, bool]:
+def at_boot(disk: Disk, clock_s: float, model: Model, tolerance_s: float, just_planted: bool) -> tuple[Entry, bool]:
     """A life's first entry, and whether its time is only a guess because the clock has been set back.
 
     The clock may have been stepped while the stake was off, and a step back can pass for a shorter downtime. So the
     budget goes on as if no time had passed, and the age, until it is known better, as if more had than the clock shows.
     """
-    lease_s, error_s = LEASE_ROUNDS * model.round_s, model.sheet.radio.clock_error_s
+    lease_s = LEASE_ROUNDS * model.round_s
     last, evidence_s = _load(disk), stored_evidence_s(disk)
     if last is None:
-        knows_hour = error_s <= MOST_CLOCK_ERROR_S and clock_s >= -tolerance_s
-        last = Entry(-tolerance_s, 0.0, 0.0, 0.0, 0.0, clock_s if knows_hour else WINDOW_S, math.inf)
+        last = Entry(-tolerance_s, 0.0, 0.0, 0.0, 0.0, 0.0 if just_planted else RUSH_S, math.inf)
     else:
         if evidence_s is not None and evidence_s > last.first_s + 1:
             last = last._replace(doubt_s=max(last.doubt_s, 0.0))

@@ -38,11 +38,12 @@ class Objections:
             self._gap_rounds = min(2 * self._gap_rounds, LONGEST_GAP_ROUNDS)
             self._take(self._name, _Objection(self._serial, origin_s), round_number)
 
-    def hear(self, body: bytes, sent_s: float, round_number: int) -> None:
-        """`sent_s` is by this stake's timer."""
+    def hear(self, body: bytes, sent_s: float, round_number: int, kept_s: float, far_s: float) -> None:
+        """`sent_s` is by this stake's timer. It passes over a time that is not `far_s` from the one that it keeps."""
         for name, serial, time_s in _RECORD.iter_unpack(body) if len(body) in SIZES else ():
             held = self._held.get(name)
-            if abs(time_s) < LATEST_S and (held is None or 0 < (serial - held.serial) % 256 < 128):
+            is_new = held is None or 0 < (serial - held.serial) % 256 < 128
+            if is_new and abs(time_s) < LATEST_S and abs(time_s - sent_s - kept_s) >= far_s:
                 self._take(name, _Objection(serial, time_s - sent_s), round_number)
 
     def is_due(self, round_number: int) -> bool:

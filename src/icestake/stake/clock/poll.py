@@ -4,7 +4,6 @@ from icestake.stake.clock.election import MOST_CLOCKS, SURE_CLOCKS
 
 MOST_KNOWN = 4 * MOST_CLOCKS
 SHORTEST_GAP_ROUNDS, LONGEST_GAP_ROUNDS = 2, 128  # between the times that a stake says what its own clock shows
-TIED_ROUNDS = 30  # readings wait so long for another clock to break a tie
 
 
 class Poll:
@@ -48,13 +47,6 @@ class Poll:
     def change(self, kept_s: float, clocks: int, round_number: int) -> None:
         self.clocks, self._news_round = 0, round_number
         self.review(kept_s, clocks)
-
-    def is_tied(self, kept_s: float, round_number: int) -> bool:
-        """Whether half of the clocks show one other time, and more may yet be heard of."""
-        if self.is_sure or round_number >= self._news_round + TIED_ROUNDS:
-            return False
-        others_s = [each_s for each_s in self._origins_s.values() if abs(each_s - kept_s) > 2 * self._tolerance_s]
-        return any(2 * self.count(each_s) >= self.clocks + len(others_s) for each_s in others_s)
 
     def objects(self, kept_s: float, round_number: int) -> bool:
         """Whether to say now that its own clock shows another time. It does so ever less often, until there is news."""

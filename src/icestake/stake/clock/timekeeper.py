@@ -2,7 +2,7 @@
 
 The clock is believed only at boot; from there the boot timer carries the time. Every frame shows its sender's time as
 a tick, and frames of another time are not acted on. They start an election, and its loser begins a new life.
-Receivers overrule any number of clocks.
+Receivers overrule any number of clocks, and no reading is dated until one has proved the time.
 """
 
 import math
@@ -25,7 +25,7 @@ from icestake.stake.ledger.disk import Disk
 from icestake.stake.model import Model
 from icestake.stake.ports import Estimate, Fix, Frame
 from icestake.stake.radio import wire
-from icestake.stake.radio.bucket import RUSH_S, WINDOW_S
+from icestake.stake.radio.bucket import WINDOW_S
 from icestake.stake.radio.transmitter import Transmitter
 
 LEAST_TOLERANCE_S = 20.0
@@ -33,14 +33,10 @@ TOLERANCE_TICKS = 16
 YOUNG_ROUNDS = 5  # times kept for spans this close are equally old
 LATELY_ROUNDS = 30
 CALL_ROUNDS, CALLERS = 2, 8  # a stake states its time at most this often, and in a crowd about this many do
-WORD_ROUNDS = 40  # after a downtime, readings wait so long for word of a receiver, which goes about a hop a round
 LEAST_FAR_S = 150.0  # beyond two tolerances. A smaller error is not worth a new life for every stake
 NEAR_TICKS = 20  # at the edge of the tolerance only one of two stakes may dissent, so these are slewed to as well
 SLEW_RATE = 0.1  # seconds a second
-# A tick also shows a standing: its time is proven, or its sender is repaying the first hour's head start although its
-# time says that it need not.
-PLAIN, PROVEN, REPAYING = range(3)
-NEW_DISK_S = 600.0  # an older one would owe so much at once that it fell silent
+WORD_ROUNDS = 2  # a stake whose time is proven speaks so soon after it has heard one whose time is not
 BORROWED_BOOTS = range(251, 256)  # the boot numbers of lives whose own clock does not show their time
 _STATEMENT_SIZES = {wire.SECTION_BYTES + size for size in CLAIM_SIZES}
 _OBJECTION_SIZES = {wire.SECTION_BYTES + size for size in objections.SIZES}
@@ -54,7 +50,7 @@ def is_statement(message: wire.Message) -> bool:
 class Timekeeper:
     """In each wake: `wake`, `agreeing`, `settle`, then `refill`; and `vouch` for the estimate."""
 
-    def __init__(self, model: Model, disk: Disk, own_address: int, clock_s: float) -> None:
+    def __init__(self, model: Model, disk: Disk, own_address: int, clock_s: float, just_planted: bool = False) -> None:
         radio, self._round_s, self._disk, self._own = model.sheet.radio, model.round_s, disk, own_address
         burst_bytes = radio.budget_bytes_per_hour * max(0.2, model.round_s / 3600) + radio.max_frame_bytes
         self._trip_s = radio.delay_s + radio.jitter_s / 2
@@ -65,8 +61,7 @@ class Timekeeper:
         self._slew = Slew(self._usual_s - max(apart_s - model.round_s / 4, 0.0) + self._tick_s, self._trip_s)
         self._drift, self._survey_radius_m = radio.clock_drift_ppm * 1e-6, model.box_radius_m
         self._lease_s = logbook.LEASE_ROUNDS * model.round_s
-        last_s = logbook.last_time_s(disk)
-        entry, self._is_guess = logbook.at_boot(disk, clock_s, model, self.tolerance_s)
+        entry, is_guess = logbook.at_boot(disk, clock_s, model, self.tolerance_s, just_planted)
         self.now_s, self._offset_s, epoch, self._doubt_s, self._blind_s, self._budget_from_s, self._first_s = entry
         # The epoch never follows the neighbours' time, which a lost disk would forget. It counts on from the
         # clock, and first waits at a value that no earlier life with a sound clock can have passed.
@@ -74,26 +69,26 @@ class Timekeeper:
         self._least_epoch, self._epoch_from_s = max(epoch, clock_s + ahead_s), max(epoch - ahead_s, clock_s)
         self._boot_clock_s = clock_s  # as the clock is now set
         self._timer_s = self._slew_s = self._kept_from_s = 0.0
-        # A time is proven if it began with the survey, or a receiver or a neighbour's proven time agrees with it.
-        self._is_proven = clock_s == self.now_s == self.budget_s and abs(clock_s) <= self.tolerance_s
-        self._budget_skip_s = None if self.budget_s == clock_s else 0.0  # what the budget has yet to skip
-        self._took_false_start = False  # it booted long after the survey began, with a clock that said otherwise
-        self._merit = merit_of(self.now_s, self._is_guess)
+        self._is_proven = False  # until a receiver's date, or a neighbour's proven time, agrees with it
+        self._is_word_wanted, self._word_round = (
+            False,
+            0,
+        )  # by a neighbour without that proof; and until when it is owed
+        self._ran_s = math.inf  # the earliest time at which a reading shows it running
+        self._merit = merit_of(self.now_s, is_guess)
         self._evidence_s: float | None = None
         self._age_s = self._fastest_m_per_s = 0.0  # of the last estimate, and of any since its evidence
         self._is_placed = False  # else the last estimate was the survey's circle
-        self._round, self._called, self._disputed = 0, -CALL_ROUNDS, -1
+        self._round, self._called = 0, -CALL_ROUNDS
         self._agreed: int | None = None  # the last wake in which a neighbour had the same time
         self._rivals: list[Claim] = []
         self.sleep_rounds = 1  # for which the stake last chose to sleep ...
         self.rounds = 1  # ... and how many of them have passed. A pause beyond that counts for none
         self._began_s = 0.0  # by the timer: when the stake's round did
         self.is_steady = True  # since the last wake, the clock has not stepped and the time has not slewed
-        self._awaits_word = self.now_s - last_s > self._far_s(0.0)  # the downtime may be a clock that has jumped ahead
-        self._awaits_word |= logbook.awaited_word(disk)
         self._objections = objections.Objections(own_address, self.tolerance_s)
         self._is_fixed = self._is_denied = False  # receivers have shown this time; its own shows another
-        lead_s = math.nan if self._is_guess else logbook.stored_lead_s(disk)  # a guess is no witness
+        lead_s = math.nan if is_guess else logbook.stored_lead_s(disk)  # a guess is no witness
         self._poll = Poll(own_address, self.now_s + (lead_s if self.is_clock_wrong else 0.0), self.tolerance_s)
         self._poll.review(self.now_s, MOST_CLOCKS * (radio.clock_error_s > logbook.MOST_CLOCK_ERROR_S))
         self._save()
@@ -112,17 +107,14 @@ class Timekeeper:
 
     @property
     def tick(self) -> int:
-        return 1 + math.floor(self.now_s / self._tick_s) % wire.ALL_TICKS + wire.ALL_TICKS * self._standing
-
-    @property
-    def _standing(self) -> int:
-        if self._is_proven:
-            return PROVEN
-        return REPAYING if self.budget_s < min(WINDOW_S, self.now_s - self.tolerance_s) else PLAIN
+        return 1 + math.floor(self.now_s / self._tick_s) % wire.ALL_TICKS + wire.ALL_TICKS * self._is_proven
 
     @property
     def budget_s(self) -> float:
-        """A time that no step touches, and that never runs fast."""
+        """A time that no step touches, and that never runs fast. It counts from the planting.
+
+        A later life counts from `RUSH_S` at least, when all of the head start is owed. No clock can say otherwise.
+        """
         return self._budget_from_s + self._timer_s / (1 + self._drift)
 
     @property
@@ -137,16 +129,16 @@ class Timekeeper:
     @property
     def may_date(self) -> bool:
         """Whether the time is sure enough to be stored with a reading."""
-        if self._poll.is_tied(self._origin_s, self._round) or self._objections.is_open(self._round):
-            return False
-        if self._awaits_word and not self._is_proven and self._round <= WORD_ROUNDS:
-            return False
-        is_young = self._timer_s - self._kept_from_s < YOUNG_ROUNDS * self._round_s
-        return not (is_young and (self._is_guess or self._disputed == self._round))
+        return self._is_proven and not self._objections.is_open(self._round)
+
+    @property
+    def owes_word(self) -> bool:
+        """Whether a neighbour waits for a frame that proves its time."""
+        return self._round < self._word_round
 
     def note_ranged(self, t_s: float) -> None:
-        """A neighbour has taken a reading. If that was in this life, it has had word of a receiver, or given up."""
-        self._awaits_word &= t_s < self._origin_s
+        """Takes the time of a result on one of its own links. It was planted before that."""
+        self._ran_s = min(self._ran_s, t_s)
 
     def between_wakes(self, clock_s: float) -> float:
         """The survey time of a reading of the clock, unless the clock has stepped since the last wake."""
@@ -192,7 +184,6 @@ class Timekeeper:
             fixes = [fix._replace(t_s=restamped(fix.t_s)) for fix in fixes]
         if fixes and abs(step_s) <= self._usual_s:  # a step may have spoilt the stamp
             self._check_by(fixes[-1])
-            self._awaits_word &= self._is_denied
         return frames, fixes
 
     def agreeing(self, messages: list[wire.Message]) -> list[wire.Message]:
@@ -211,9 +202,7 @@ class Timekeeper:
         self._slew.hear(self._round, messages)
         if messages and (self._agreed is None or self._round % SAMPLE_ROUNDS < self.rounds):
             self._sample(messages)
-        if not self._is_proven:
-            self._awaits_word = self._awaits_word and not any(each.calm and each.tick for each in kept)
-            self._learn_the_hour({(each.tick - 1) // wire.ALL_TICKS for each in kept if self._is_fresh(each)})
+        self._share_proof(kept)
         if len(kept) < len(messages):
             self._dispute(set(messages).difference(kept), len(messages))
         return kept
@@ -247,24 +236,22 @@ class Timekeeper:
         poll.change(self._origin_s, best.clocks, self._round)
         self._kept_from_s = self._timer_s - (best.kept_s if best.backing else min(best.kept_s, own.kept_s))
         self._merit, self._agreed, self._slew_s, self._evidence_s = best.merit, self._round, 0.0, None
-        self._took_false_start = self._budget_from_s < min(RUSH_S, self._origin_s - self._far_s(0.0))
-        # By either time, the first hour's head start may still have to be repaid.
-        self._skip_budget(max(min(self.budget_s, self.now_s), RUSH_S))
-        self._is_proven, self._is_denied, self._awaits_word = False, False, not best.is_fixed
+        self._is_proven, self._is_denied = best.is_fixed, False
         self._is_fixed, self._objections = best.is_fixed, objections.Objections(self._own, self.tolerance_s)
         self._slew.leads.clear()
         self._save()
         return True
 
     def refill(self, transmitter: Transmitter, timer_s: float | None = None) -> None:
-        """Up to the last wake, or to a later time of the timer's."""
+        """Up to the last wake, or to a later time of the timer's. A reading can show that the head start is repaid."""
         budget_s = self.budget_s if timer_s is None else self._budget_from_s + timer_s / (1 + self._drift)
         for bucket in transmitter.buckets:
-            if self._budget_skip_s is not None:
-                bucket.refill(budget_s - self._budget_skip_s)
-                bucket.skip_to(budget_s, self._took_false_start)
             bucket.refill(budget_s)
-        self._budget_skip_s, self._took_false_start = None, False
+        is_repaying = self._budget_from_s and budget_s < WINDOW_S
+        if is_repaying and self._is_proven and (by_s := self.now_s - self._ran_s - self._far_s(0.0) - budget_s) > 0:
+            self._budget_from_s += by_s
+            for bucket in transmitter.buckets:
+                bucket.skip_to(budget_s + by_s)
 
     def call(self) -> bytes:
         """What is due in this wake: receivers' objections, its own claim, or its word that the neighbours lag."""
@@ -308,7 +295,9 @@ class Timekeeper:
         return abs(math.remainder(message.tick - message.t_s / self._tick_s, wire.ALL_TICKS)) if message.tick else 0.0
 
     def _far_s(self, true_s: float) -> float:
-        """The error from which receivers overrule a time. Sound clocks drift less."""
+        """The error from which receivers overrule a time. Sound clocks drift less from a proven one."""
+        if not self._is_proven:
+            return self.tolerance_s
         return 2 * self.tolerance_s + LEAST_FAR_S + self._drift * abs(true_s)
 
     def _check_by(self, fix: Fix) -> None:
@@ -320,26 +309,28 @@ class Timekeeper:
         if self._is_denied:
             self._objections.raise_own(self._origin_s + lead_s, self._round)
         elif self._is_fixed and not self._is_proven:
-            self._learn_the_hour({PROVEN})
+            self._prove()
 
     def _hear_objections(self, message: wire.Message) -> None:
         if self._is_fresh(message) and not self._is_fixed:
             sent_s = message.t_s - self._trip_s - self._origin_s
-            self._objections.hear(message.body[wire.SECTION_BYTES :], sent_s, self._round)
+            far_s = self._far_s(self.now_s) * self._is_proven
+            self._objections.hear(message.body[wire.SECTION_BYTES :], sent_s, self._round, self._origin_s, far_s)
 
-    def _learn_the_hour(self, standings: set[int]) -> None:
-        """A new disk had only the clock's word that the first hour is over. A neighbour's disk may know better."""
-        if PROVEN in standings:
-            self._is_proven, self._kept_from_s = True, min(self._kept_from_s, self._timer_s - self.now_s)
-            self._skip_budget(max(self.budget_s, self.now_s - self.tolerance_s))
-            if 0 < self._doubt_s < logbook.UNKNOWN_DOWNTIME_S and self._round > 1 and not self.is_clock_wrong:
-                self._doubt_s = 0.0  # the clock hid no downtime
-        elif REPAYING in standings and self._standing == PLAIN and self.now_s - self._first_s < NEW_DISK_S:
-            self._skip_budget(min(self.budget_s, RUSH_S))
+    def _share_proof(self, agreeing: list[wire.Message]) -> None:
+        """A tick beyond `ALL_TICKS` says that its sender's time is proven."""
+        if not self._is_proven and any(each.tick > wire.ALL_TICKS and self._is_fresh(each) for each in agreeing):
+            self._prove()
+        self._is_word_wanted |= any(0 < each.tick <= wire.ALL_TICKS for each in agreeing)
+        if self._is_word_wanted and self._is_proven:
+            self._is_word_wanted = False
+            if self._has_its_turn(len(agreeing)):
+                self._word_round = self._round + WORD_ROUNDS
 
-    def _skip_budget(self, to_s: float) -> None:
-        if by_s := to_s - self.budget_s:
-            self._budget_from_s, self._budget_skip_s = self._budget_from_s + by_s, (self._budget_skip_s or 0.0) + by_s
+    def _prove(self) -> None:
+        self._is_proven, self._kept_from_s = True, min(self._kept_from_s, self._timer_s - self.now_s)
+        if 0 < self._doubt_s < logbook.UNKNOWN_DOWNTIME_S and self._round > 1 and not self.is_clock_wrong:
+            self._doubt_s = 0.0  # the clock hid no downtime
 
     def _shift(self, by_s: float) -> None:
         self._offset_s += by_s
@@ -379,7 +370,6 @@ class Timekeeper:
         return -_STEP_S <= self.now_s - message.t_s <= self.tolerance_s + held_s
 
     def _dispute(self, dissenting: set[wire.Message], heard: int) -> None:
-        self._disputed = self._round
         if self._has_its_turn(heard):
             self._called = self._round
         self._rivals += filter(None, map(self._polled, sorted(dissenting)))
@@ -412,7 +402,7 @@ class Timekeeper:
         logbook.save_lead(self._disk, self._own_lead_s)
         stored_s = logbook.stored_evidence_s(self._disk)
         evidence_s = self.now_s if stored_s is not None and stored_s > self.now_s else None
-        logbook.save(self._disk, entry, evidence_s, self._awaits_word and not self._is_proven)
+        logbook.save(self._disk, entry, evidence_s)
         # A power cut can take the notes of later wakes, so it must not get staler than a restart allows for.
         wait_s = min(self._lease_s, logbook.unseen_s(entry, stored_s, self._lease_s))
         self._entry_s = self.now_s

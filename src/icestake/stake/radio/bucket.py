@@ -1,8 +1,8 @@
 """The hourly byte budget: a token bucket that needs no disk.
 
 The bytes sent in any hour are at most what the bucket held at its start plus the hour's refill. The bucket starts
-empty at each boot and its refill is a fixed function of time, so a restart can only lose tokens. That time runs on the
-boot timer (`Timekeeper.budget_s`), so no step of the clock can stretch an hour.
+empty at each boot and its refill is a fixed function of time, so a restart can only lose tokens. That time counts from
+the stake's planting, and runs on the boot timer (`Timekeeper.budget_s`), so no clock can stretch an hour.
 """
 
 import math
@@ -12,15 +12,16 @@ from icestake.stake.ports import RadioSheet
 WINDOW_S = 3601.0  # a second over the hour, so that rounding in time stamps cannot matter
 DEPTH_SHARE = 1 / 15  # of the budget: four rounds' bytes at the default round
 LONGEST_MESSAGE_BYTES = 255  # small frames carry a message in fragments, which must all go in one wake
-RUSH_S = 960.0  # the start of the survey, when stakes have the most to say ...
+RUSH_S = 960.0  # the head start: the time after its planting, when a stake has the most to say ...
 RUSH_FACTOR = 1.93  # ... refills this much faster, and the rest of the first hour repays it
-FILLED_S = 120.0  # nothing was sent before the survey began, so one bucketful comes free in this time
+FILLED_S = 120.0  # nothing was sent in the hour before, so one bucketful comes free in this time
 
 
 class Bucket:
     """The bound holds only if it is refilled up to the very instant of each spending."""
 
-    def __init__(self, radio: RadioSheet, round_s: float, now_s: float, head_start: bool = True) -> None:
+    def __init__(self, radio: RadioSheet, round_s: float, now_s: float) -> None:
+        """A life that begins after zero never holds the lead, since its time may be behind the true one."""
         budget = radio.budget_bytes_per_hour
         one_round = budget * round_s / (WINDOW_S + round_s)  # the depth that one round's refill exactly fills
         one_frame = min(max(radio.max_frame_bytes, LONGEST_MESSAGE_BYTES), 0.75 * budget)
@@ -28,12 +29,9 @@ class Bucket:
         self.bytes_per_s = (budget - self.depth) / WINDOW_S
         # With long rounds the cold start outlasts the first hour, and a rush would only starve its middle.
         self._rush_bytes_per_s = max(self.bytes_per_s, min(RUSH_FACTOR * self.bytes_per_s, self.depth / (2 * round_s)))
-        self._peak = (self._rush_bytes_per_s - self.bytes_per_s) * RUSH_S * head_start
-        self._flat_from_s = WINDOW_S if head_start else -math.inf
-        self._level, self._most = 0.0, math.inf
-        self._debt = 0.0  # what is left to repay of a false start
+        self._peak = (self._rush_bytes_per_s - self.bytes_per_s) * RUSH_S
+        self._level, self._most = 0.0, self.depth if now_s > 0 else math.inf
         self._refilled, self._refilled_s = self._refill_by(now_s), max(now_s, 0.0)
-        self._since_s = self._refilled_s  # when it began to go by this time
 
     @property
     def available(self) -> int:
@@ -43,8 +41,6 @@ class Bucket:
     def refill(self, now_s: float) -> int:
         """Returns what is then available."""
         refilled = self._refill_by(now_s)
-        if self._debt:
-            self._debt = max(self._refilled - refilled, 0.0)
         if refilled > self._refilled:
             self._pour(refilled - self._refilled, now_s - self._refilled_s, min(self._lead(now_s), self._most))
             self._refilled, self._refilled_s = refilled, now_s
@@ -56,32 +52,16 @@ class Bucket:
             raise ValueError(f"cannot spend {count} bytes of {self.available}")
         self._level -= count
 
-    def skip_to(self, now_s: float, was_false_start: bool = False) -> None:
-        """Goes on from a time that may not be the survey's, with no refill for the difference.
-
-        The bucket then never holds the lead, since the repayment that makes that safe may be skipped too.
-        After a false start, an earlier life has had the head start. This one gives it back before it sends any more.
-        """
-        owed, lived_s = 0.0, self._refilled_s - self._since_s
-        was_false_start &= lived_s < WINDOW_S
-        if was_false_start or now_s < min(self._refilled_s, WINDOW_S):  # it should have been repaying
-            owed = self._peak * min(lived_s / (WINDOW_S - RUSH_S), 1.0)
-        if was_false_start:
-            owed += self._lead(self._refilled_s) - self._lead(self._since_s)
-            self._level, owed = max(self._level - owed, 0.0), max(owed - self._level, 0.0)
-        owed += self._debt
-        if was_false_start:
-            self._debt = owed
-        self._level, self._most = min(self._level, self.depth), self.depth
-        self._refilled, self._refilled_s = self._refill_by(now_s) + owed, max(now_s, 0.0)
-        self._since_s = self._refilled_s
+    def skip_to(self, now_s: float) -> None:
+        """Goes on from a later time, with no refill for the difference."""
+        self._refilled, self._refilled_s = self._refill_by(now_s), now_s
 
     def _pour(self, gain: float, passed_s: float, most: float) -> None:
         """Adds the refill of that span of time."""
         self._level = min(self._level + gain, most)
 
     def _refill_by(self, now_s: float) -> float:
-        """All refill since the clock's zero."""
+        """All refill since the planting."""
         return self.bytes_per_s * max(now_s, 0.0) + self._lead(now_s)
 
     def _lead(self, now_s: float) -> float:
@@ -90,7 +70,7 @@ class Bucket:
         An hour that starts with a full bucket then has its flat refill plus the lead at its end. From the first
         hour's end on, that is the depth. An hour that ends earlier began before zero, and has only the refill so far.
         """
-        if now_s >= self._flat_from_s:
+        if now_s >= WINDOW_S:
             return self.depth
         rushed = max(min(now_s / RUSH_S, (WINDOW_S - now_s) / (WINDOW_S - RUSH_S)), 0.0)
         return self.depth * min(max(now_s / FILLED_S, 0.0), 1.0) + self._peak * rushed

@@ -24,10 +24,8 @@ class Supply(Enum):
 class Budget(Bucket):
     """Bytes that a stake may hand to its radio, overhead and ranging included."""
 
-    def __init__(
-        self, radio: RadioSheet, round_s: float, now_s: float, own_address: int = 0, head_start: bool = True
-    ) -> None:
-        super().__init__(radio, round_s, now_s, head_start)
+    def __init__(self, radio: RadioSheet, round_s: float, now_s: float, own_address: int = 0) -> None:
+        super().__init__(radio, round_s, now_s)
         self.is_needed = False  # for readings that are at risk, so nothing is set aside or left over
         self.is_saving = False  # for a frame of the survey's, so nothing is left over for the uplink
         self.is_overdue = False  # the stake has also been silent for long, so tiles get only what is set aside

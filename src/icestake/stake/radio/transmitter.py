@@ -16,11 +16,12 @@ from icestake.stake.radio.budget import Budget
 class Transmitter:
     """Its `buckets` must be refilled at the start of each wake and each relay."""
 
-    def __init__(self, config: StakeConfig, now_s: float, is_restart: bool) -> None:
-        self.answers = Answers(config.sheet, config.round_s, not is_restart)
+    def __init__(self, config: StakeConfig, now_s: float) -> None:
+        """`now_s` is the budget's time, which is zero only at the planting."""
+        self.answers = Answers(config.sheet, config.round_s, is_first_life=not now_s)
         radio = self.answers.radio
-        self.budget = Budget(radio, config.round_s, now_s, address(config.id), config.head_start)
-        self._meter = Bucket(radio, config.round_s, now_s, config.head_start)
+        self.budget = Budget(radio, config.round_s, now_s, address(config.id))
+        self._meter = Bucket(radio, config.round_s, now_s)
         self.buckets = self.budget, self._meter
         self._overhead_bytes, self._question_bytes = radio.frame_overhead_bytes, config.sheet.ranging.question_bytes
         self._unasked = 0  # exchanges of this wake that were dropped

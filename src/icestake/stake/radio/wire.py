@@ -15,7 +15,7 @@ _VERSION_BITS, _SPACING_AT, _HAS_GPS = 0x1E, 5, 0x80  # in the format byte
 SERIALS = _CALM = 0x80  # the serial byte counts up to this, and has it as a flag
 _HEADER = struct.Struct("<BIHBBHH")  # format, address (low, high), boot, serial, altitude, tick
 TICKS, TURNS = 0x5555, 1024  # the header's count of ticks goes round in so many, and the checksum counts its turns
-ALL_TICKS = TICKS * TURNS  # a tick runs from 1 to this, plus this times the sender's standing; 0 claims no time
+ALL_TICKS = TICKS * TURNS  # a tick runs from 1 to this, plus this if the sender's time is proven; 0 claims no time
 _TURN_CODE, _WORD = 0x9E3779B1, 0xFFFFFFFF  # multiples of the first differ in many bits, so damage is no other turn
 _TURN_DECODE = pow(_TURN_CODE, -1, _WORD + 1)
 _CHECKSUM_BYTES = 4

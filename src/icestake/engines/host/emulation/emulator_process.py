@@ -100,7 +100,7 @@ class EmulatorProcess:
         self._record.close()
         self._air.handhelds.close()
 
-    def prepare(self, step: int) -> None:
+    def prepare(self, step: int, may_have_run: bool) -> None:
         """Boots the stakes that run at the start of this step, the first of this life."""
         self._step_s = step_start_s(step, self._round_s)
         self.world.join(self._step_s)
@@ -108,6 +108,9 @@ class EmulatorProcess:
             self._recall_alarms()
         self._recall_batteries()
         self._visits = deque(visit for visit in self._visits if visit.step >= step)
+        if may_have_run:  # an earlier life of this host may have told those stakes of their planting
+            told_s, events = self._step_s + self._round_s, self._events
+            self._events = deque(each._replace(is_planting=False) if each.t_s < told_s else each for each in events)
         while self._events and self._events[0].t_s < self._step_s:
             event = self._events.popleft()
             self._members[event.row].note(event)

@@ -6,7 +6,7 @@ import signal
 import time
 from collections import Counter
 from contextlib import closing
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any, Protocol
 
@@ -78,6 +78,7 @@ class StakeHandle:
         self.pid = 0
         self.is_on = False  # by the scenario: planted, and not crashed
         self.is_paused = self.is_flat = False
+        self.is_untold = False  # of its planting, which its next boot alone is told of
         self.is_awake = False  # woken, and has not spoken yet
         self.was_away = False  # its next wake finds nothing waiting
         self.wake_s = 0.0
@@ -99,7 +100,7 @@ class StakeHandle:
     def note(self, event: Event) -> None:
         """Follows the scenario's state without acting on it."""
         if event.action in ("boot", "kill"):
-            self.is_on, self.is_paused = event.action == "boot", False
+            self.is_on, self.is_paused, self.is_untold = event.action == "boot", False, event.is_planting
         elif event.action in ("pause", "resume"):
             self.is_paused = event.action == "pause"
 
@@ -121,7 +122,8 @@ class StakeHandle:
         self.pid, end = self._home.nursery.spawn()
         self._channel = Channel(self._home.loop, end, self)
         self._home.alarms.restart(self.id)
-        self._channel.send("boot", self._config, str(self.path), self._tell(t_s))
+        config, self.is_untold = replace(self._config, just_planted=self.is_untold), False
+        self._channel.send("boot", config, str(self.path), self._tell(t_s))
         self._booted_s = self._told_s
 
     def kill(self) -> int:
