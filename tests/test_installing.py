@@ -43,6 +43,53 @@ def test_a_kernel_is_compiled_anew_when_another_file_of_its_package_changes(toy)
     assert [call(toy), call(toy)] == [(30, False), (30, True)]
 
 
+WIDE = """
+import numpy as np
+from icestake.kernel_cache import cached_kernel
+from toy import constants
+from toy.constants import Pair
+
+@cached_kernel()
+def term(x, extra=1):
+    return constants.TABLE[1] * x + extra
+
+@cached_kernel()
+def weighed(pair):
+    return term(pair.first) + sum([constants.GAIN for _ in range(2)])
+
+def scaled(x):
+    return weighed(Pair(x, 0))
+
+scaled.stats = type("Stats", (), {"cache_hits": property(lambda _: weighed.stats.cache_hits)})()
+"""
+WIDE_CONSTANTS = """
+from collections import namedtuple
+import numpy as np
+GAIN, OTHER, TABLE = 100, 7, np.array([0, 2])
+Pair = namedtuple("Pair", "first second")
+"""
+
+
+@pytest.mark.parametrize(
+    ("file", "old", "new", "expected"),
+    [
+        ("constants", "100, 7", "100, 8", (221, True)),
+        ("kernels", "import numpy as np", "UNUSED = 1\n\n\n", (221, True)),
+        ("constants", "100, 7", "200, 7", (421, False)),
+        ("constants", "[0, 2]", "[0, 3]", (231, False)),
+        ("constants", "first second", "second first", (201, False)),
+        ("kernels", "* x +", "* x -", (219, False)),
+        ("kernels", "extra=1", "extra=2", (222, False)),
+    ],
+)
+def test_an_edit_recompiles_a_kernel_only_if_the_kernel_is_made_from_what_changed(toy, file, old, new, expected):
+    (toy / "constants.py").write_text(WIDE_CONSTANTS)
+    (toy / "kernels.py").write_text(WIDE)
+    assert call(toy) == (221, False)
+    (toy / f"{file}.py").write_text((toy / f"{file}.py").read_text().replace(old, new))
+    assert call(toy) == expected
+
+
 @pytest.mark.parametrize("cut", [True, False])
 def test_a_damaged_cache_is_made_anew(toy, cut):
     call(toy)

@@ -1,4 +1,4 @@
-"""Keeps compiled kernels on disk under a digest of their whole package.
+"""Keeps compiled kernels on disk under a digest of all that each is made from.
 
 Numba's own cache looks only at the file that defines a kernel, though the kernel holds copies of the constants and
 functions that it takes from other files. The cache only saves time: if it is damaged or cannot be written, kernels
@@ -24,6 +24,8 @@ from numba.core.compiler import CompileResult
 from numba.core.registry import CPUDispatcher
 from numba.core.runtime import rtsys
 
+from icestake.kernel_stamp import stamp
+
 _F = TypeVar("_F", bound=Callable[..., object])
 _DIGEST_BYTES = 32
 
@@ -38,11 +40,6 @@ def package_digest(package: str) -> bytes:
     return digest.digest()
 
 
-def source_stamp(module: str) -> bytes:
-    """A kernel may use anything in its top package, such as `icestake.stake`, and nothing outside it."""
-    return package_digest(".".join(module.split(".")[:-1][:2]))
-
-
 def _naming(symbol: str, machine_code: bytes) -> bytes:
     """Bitcode that holds nothing but this name, if the machine code has it."""
     return llvm.parse_assembly(f'@"{symbol}" = global i8 0' * (symbol.encode() in machine_code)).as_bitcode()
@@ -54,9 +51,8 @@ class _Files(NullCache):
     Machine code with a flipped bit may still load, so a file starts with a digest of itself and of its source.
     """
 
-    def __init__(self, function: Any, codegen: Any) -> None:
-        self._function, self._codegen = function, codegen
-        self._stamp = source_stamp(function.__module__)
+    def __init__(self, kernel: Any) -> None:
+        self._kernel, self._function, self._codegen = kernel, kernel.py_func, kernel.targetctx.codegen()
 
     def name(self, signature: Any) -> str:
         target = signature, self._codegen.magic_tuple(), numba.__version__, sys.implementation.cache_tag
@@ -67,7 +63,7 @@ class _Files(NullCache):
         for folder in self._own_folder + spare_folders:
             with suppress(OSError):
                 data = (folder / self.name(signature)).read_bytes()
-                if data[:_DIGEST_BYTES] == self._digest(entry := data[_DIGEST_BYTES:]):
+                if data[:_DIGEST_BYTES] == self._digest(signature, entry := data[_DIGEST_BYTES:]):
                     return entry
         return None
 
@@ -93,14 +89,14 @@ class _Files(NullCache):
             unfinished = folder / f".{os.urandom(6).hex()}"
             with suppress(OSError):
                 try:
-                    unfinished.write_bytes(self._digest(entry) + entry)
+                    unfinished.write_bytes(self._digest(signature, entry) + entry)
                     unfinished.replace(folder / self.name(signature))
                     return
                 finally:
                     unfinished.unlink(missing_ok=True)
 
-    def _digest(self, entry: bytes) -> bytes:
-        return hashlib.sha256(self._stamp + entry).digest()
+    def _digest(self, signature: Any, entry: bytes) -> bytes:
+        return hashlib.sha256(stamp(self._kernel, signature) + entry).digest()
 
     @cached_property
     def _own_folder(self) -> list[Path]:
@@ -112,7 +108,7 @@ class _Files(NullCache):
 class Kernel(CPUDispatcher):
     def __init__(self, function: Callable[..., object], **options: Any) -> None:
         super().__init__(function, targetoptions={"nopython": True, **options})
-        self.files = self._cache = _Files(function, cast(Any, self.targetctx).codegen())
+        self.files = self._cache = _Files(self)
 
     def get_call_template(self, args: Any, kws: Any) -> Any:
         """Numba would compile a copy for each constant that another kernel passes."""
