@@ -19,6 +19,8 @@ settings.register_profile("steady", derandomize=True, deadline=None, suppress_he
 settings.register_profile("explore", settings.get_profile("steady"), derandomize=False, max_examples=3000)
 settings.load_profile("steady")
 
+pytest_plugins = ["pytester", "tests.rates"]
+
 LONGEST = "test_defences.py", "test_unseen_motion.py"
 
 
