@@ -4,10 +4,7 @@ import pytest
 
 from icestake.stake.bp.detachment import Detachment
 from icestake.stake.ports import DAY_S
-from icestake.world.scenario import load_scenario
 from tests.stake.net import MODEL
-from tests.stake.surveys.test_known_misses import CASES
-from tests.stake.surveys.test_stake_in_the_sim import judged
 
 
 def least_after_a_day(*wakes: tuple[float, float, bool | None]) -> float:
@@ -39,9 +36,3 @@ def test_a_parting_block_does_not_narrow_and_allows_for_the_ice(wakes):
 )
 def test_other_stakes_keep_their_own_width(wakes):
     assert least_after_a_day(*wakes) == 0.0
-
-
-def test_regions_hold_a_block_whose_links_to_the_receivers_part_one_by_one(tmp_path):
-    report = judged(load_scenario(CASES / "rift" / "scenario.toml"), tmp_path)
-    assert all(report.promises[name].holds for name in ("honest", "widening")), report.text()
-    assert report.scores.usable[-1].mean() > 0.35

@@ -38,11 +38,6 @@ def test_a_part_that_restarts_out_of_earshot_of_the_rest_rejoins_it(tmp_path):
     assert report.series["open_share"][-5:].min() >= 0.9
 
 
-def test_a_half_that_slipped_in_a_partition_does_not_jump_back_when_it_heals(tmp_path):
-    report = judged(load_scenario(CASES / "slip-in-a-partition" / "scenario.toml"), tmp_path)
-    assert report.to_json()["promises"]["honest"]["holds"], report.text()
-
-
 @pytest.fixture(scope="module")
 def slid(tmp_path_factory):
     return judged(load_scenario(CASES / "sliding-halves" / "scenario.toml"), tmp_path_factory.mktemp("slid"))

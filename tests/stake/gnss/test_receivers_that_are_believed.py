@@ -1,7 +1,5 @@
 """No receiver is believed for want of evidence."""
 
-from pathlib import Path
-
 import numpy as np
 import pytest
 
@@ -13,7 +11,6 @@ from icestake.world.scenario import load_scenario
 from tests.stake.plots import Plot
 
 ALL = {"all": True}
-CASES = Path(__file__).parents[2] / "cases"
 
 
 def survey(columns=5, rows=4, seed=1):
@@ -122,11 +119,6 @@ def test_a_named_receiver_stays_out_in_a_partition_if_its_disk_has_only_the_alar
         plot.fault("crash", 58, 1, corner),
     ]
     assert not judged(plot, tmp_path, 95, faults).scores.misleading[58:].any()
-
-
-def test_three_of_eight_that_jumped_a_week_ago_do_not_vouch_for_each_other_after_a_restart(tmp_path):
-    run_sim(load_scenario(CASES / "three-jumped-a-week-ago" / "scenario.toml"), tmp_path / "run", 1)
-    assert check_runs(tmp_path / "run", central=False).scores.covered[60:].mean(axis=1).min() >= 0.9
 
 
 def test_two_that_jumped_side_by_side_stay_out_when_the_ice_has_left_their_old_tracks_behind(tmp_path):

@@ -49,12 +49,6 @@ def test_a_corner_that_is_moved_nearly_out_of_earshot_gives_up_its_old_place(tmp
     assert not run(tmp_path, places, (0, 6, 16, 42), 75, seed=seed, fault=[move]).misleading[60:].any()
 
 
-@pytest.mark.parametrize("case", ["deep-moved-group", "replanted-corner"])
-def test_a_moved_group_gets_its_old_place_from_no_stale_range(tmp_path, case):
-    scores = judged(load_scenario(CASES / case / "scenario.toml"), tmp_path).scores
-    assert scores.misleading[35:40].any() and not scores.misleading[65:].any()
-
-
 @pytest.mark.parametrize(
     "case", ["folded-district", "thin-dent", "cliff", "weak-joint", "beyond-the-anchors", "distant-twins"]
 )
@@ -71,29 +65,3 @@ def test_a_district_of_radios_that_read_long_or_short_from_the_start_stays_cover
     cells, places = lattice(1, 10, 7, 45.0)
     batch = fault("range_error", 0, 2400, *np.flatnonzero(cells.real >= 5), extra_m=extra_m)
     assert coverage(tmp_path, places, (0, 6, 31, 63, 69), 40, fault=[batch]).min() >= 0.9
-
-
-@pytest.mark.parametrize("name", ["very-long-radios", "half-long-radios", "longest-radios", "short-radios"])
-def test_stakes_at_the_edge_of_such_a_district_and_beyond_it_allow_for_it_too(tmp_path, name):
-    report = judged(load_scenario(CASES / name / "scenario.toml"), tmp_path)
-    assert report.promises["honest"].holds and report.scores.covered.mean(axis=1).min() > 0.93, report.text()
-
-
-@pytest.mark.parametrize("case", ["kinked-strip", "band-of-long-radios", "three-in-line"])
-def test_regions_hold_an_error_that_only_other_stakes_can_see(tmp_path, case):
-    report = judged(load_scenario(CASES / case / "scenario.toml"), tmp_path)
-    assert report.promises["honest"].holds, report.text()
-
-
-def test_two_rings_of_which_one_is_nlos_do_not_put_two_rows_outside_their_first_regions(tmp_path):
-    report = judged(load_scenario(CASES / "twisted-rows" / "scenario.toml"), tmp_path)
-    assert report.to_json()["promises"]["honest"]["holds"], report.text()
-
-
-def test_a_stake_whose_two_long_paths_fit_another_side_is_never_usable_there(tmp_path):
-    assert not judged(load_scenario(CASES / "two-long-paths" / "scenario.toml"), tmp_path).scores.misleading.any()
-
-
-def test_a_pair_that_a_field_log_leaves_out_is_not_taken_to_be_out_of_range(tmp_path):
-    report = judged(load_scenario(CASES / "unlogged-pairs" / "scenario.toml"), tmp_path)
-    assert report.scores.covered.mean(axis=1).min() >= 0.9

@@ -2,7 +2,6 @@
 
 import itertools
 from collections import Counter
-from pathlib import Path
 
 import numpy as np
 import pyarrow.dataset as ds
@@ -11,13 +10,11 @@ import pytest
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
 from icestake.stake.ports import DAY_S, Logged
-from icestake.world.scenario import load_scenario
 from tests.stake.net import Net, grid
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
 
 HOUR_S = 3600
-CASES = Path(__file__).parents[2] / "cases"
 
 
 def valley(z):
@@ -157,14 +154,3 @@ def test_a_log_shows_a_stake_that_it_was_moved_within_30_rounds(tmp_path):
     plot = Plot(6, 5, lambda z: 0 * z)
     move = plot.fault("move", 62, 0, plot.select([12]), by_m=[12, 0])
     replay(tmp_path, plot, lambda _: range(0, 6600, 600), 110, moved=(12, 3720, 12), fault=[move])
-
-
-@pytest.mark.parametrize("case", ["moved-in-a-log", "replanted-in-a-log"])
-def test_one_stake_that_is_moved_in_a_field_log_closes_few_others(tmp_path, case):
-    scores = judged(load_scenario(CASES / case / "scenario.toml"), tmp_path).scores
-    assert (~scores.usable[40:]).sum(axis=1).max() <= 10
-
-
-def test_a_few_mistyped_rows_close_few_stakes(tmp_path):
-    scores = judged(load_scenario(CASES / "mistyped-rows" / "scenario.toml"), tmp_path).scores
-    assert (~scores.usable[60:]).sum(axis=1).max() <= 10

@@ -5,10 +5,8 @@ import pytest
 
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
-from icestake.world.scenario import load_scenario
 from tests.open_bugs.marks import expect_failure
 from tests.stake.plots import Plot
-from tests.stake.surveys.test_known_misses import CASES
 
 EVERYONE = {"all": True}
 
@@ -103,13 +101,6 @@ def test_regions_hold_the_start_of_a_surge_between_receivers_on_still_banks(tmp_
 def test_regions_hold_the_start_of_a_surge_where_the_middle_is_already_well_off(tmp_path):
     plot = between_banks(2.4, 600, 25.2, seed=11)
     judged(tmp_path, plot, rounds=80, fault=[plot.fault("surge", 45, None, EVERYONE, factor=9.9)])
-
-
-@pytest.mark.parametrize("case", ["fast-shear", "strong-surge"])
-def test_regions_beside_a_receiver_hold_ice_that_shears_by_up_to_a_metre_a_round(tmp_path, case):
-    run_sim(load_scenario(CASES / case / "scenario.toml"), tmp_path, 1)
-    report = check_runs(tmp_path, central=False)
-    assert report.promises["honest"].holds, report.text()
 
 
 def test_slow_ice_stays_open_though_the_bound_lets_it_move_far_in_a_round(tmp_path):

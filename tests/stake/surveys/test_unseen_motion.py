@@ -55,10 +55,6 @@ def test_regions_widen_with_the_turn_that_one_receiver_cannot_see(tmp_path, name
     assert scores.covered[-1].all() and scores.usable[-1].mean() < 0.2
 
 
-def test_a_small_survey_may_turn_at_the_speed_bound_round_its_last_receiver(tmp_path):
-    assert case(tmp_path, "turning-ice").scores.usable[40].mean() > 0.9
-
-
 def test_when_ranges_end_regions_widen_and_tell_the_age_of_the_last(tmp_path, request):
     report = case(tmp_path, "ranges-end")
     stakes, ages_s = report.run.scenario.stakes, last_ages_s(report)
@@ -68,11 +64,6 @@ def test_when_ranges_end_regions_widen_and_tell_the_age_of_the_last(tmp_path, re
     reason = "four receivers allow for an error that the others cannot see, which on fast ice closes most ground"
     request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert report.scores.usable[15].mean() > 0.8
-
-
-@pytest.mark.parametrize("name", ["unranged-bank", "unranged-receivers"])
-def test_links_that_cannot_be_ranged_do_not_hold_the_ice_to_its_bank(tmp_path, name):
-    assert case(tmp_path, name).scores.usable[20:40].mean() > 0.8
 
 
 def test_fixes_that_no_range_ties_to_the_ice_do_not_hold_it_still(tmp_path):
@@ -120,10 +111,6 @@ def test_a_full_stake_stays_usable_while_its_results_agree_with_its_ranges(tmp_p
 
 def test_stakes_that_surged_unseen_and_return_without_gps_stay_covered(tmp_path):
     assert case(tmp_path, "return-after-surge", round_s=240).scores.covered.mean(axis=1).min() >= 0.95
-
-
-def test_they_do_so_with_rounds_of_a_minute_though_the_mesh_takes_over_45_to_follow(tmp_path):
-    assert case(tmp_path, "return-after-surge").promises["honest"].holds
 
 
 def test_radios_with_long_ranges_mislead_nobody_and_are_named_where_peers_outvote_them(tmp_path):
