@@ -1,8 +1,8 @@
 """On a very scarce radio, the bytes of a refill decide how many links a stake may have."""
 
+from benchmarks.cases import CASES
 from icestake.world.scenario import load_scenario
 from tests.open_bugs.marks import expect_failure
-from tests.stake.surveys.test_field_logs import CASES
 from tests.stake.surveys.test_stake_in_the_sim import judged
 
 
