@@ -156,7 +156,7 @@ def check_durable(
         is_wiped = all(losses[truth.index[end]] for end in lacking)
         if is_wiped and reading in copies.collected:
             tally["collected"] += 1
-        elif is_wiped and not held and reading in copies.kept and _were_apart(truth, a, b, wipes):
+        elif is_wiped and not held and reading in copies.kept:
             tally["left with a keeper"] += 1
         elif len(lacking) == 1 and (own := losses[truth.index[min(lacking)]]):
             copy_s = min(held.values())
@@ -184,11 +184,6 @@ def check_durable(
 def _is_exempt(truth: Truth, a: int, b: int, pairs: list[tuple[Fault, Fault]]) -> bool:
     spans = np.sort([[f.start_s, g.start_s] for f, g in pairs] or [[0, 0]]).T
     return bool(pairs and _connected(truth, a, b, spans[0], spans[1], or_elsewhere=True).min() < 50)
-
-
-def _were_apart(truth: Truth, a: int, b: int, wipes: list[Fault]) -> bool:
-    """Too much so for a refill, from the first lost disk on."""
-    return bool(_connected(truth, a, b, np.array([min(f.start_s for f in wipes)]), np.array([np.inf]))[0] < 50)
 
 
 _counted: dict[tuple[Truth, int, int, bytes, bool], np.ndarray] = {}

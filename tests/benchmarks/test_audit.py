@@ -340,7 +340,8 @@ def test_a_stake_may_mislead_for_10_rounds_beyond_what_a_move_excuses(original, 
     [
         pytest.param([(30, "a"), (100, "b")], "collected", False, id="collected"),
         pytest.param([(30, "a")], "collected", True, id="collected, but gone from a disk that was never lost"),
-        pytest.param([(30, "a"), (100, "b")], "kept", True, id="with a keeper, though the ends could reach each other"),
+        pytest.param([(30, "a"), (100, "b")], "kept", False, id="with a third stake, after both ends' losses"),
+        pytest.param([(30, "a")], "kept", True, id="with a third stake, but gone from a disk that was never lost"),
     ],
 )
 def test_a_copy_elsewhere_stands_in_only_as_the_contract_allows(original, tmp_path, losses, copy_at, is_lost):

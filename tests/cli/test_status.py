@@ -41,7 +41,8 @@ def test_status_gives_each_figure(troubled):
     assert found["silent"] == ["s1", "s2"]
     assert [(each["stake"], each["about"], each["kind"]) for each in found["alarms"]] == [("s4", "s2", "lost")]
     assert found["budget"] == pytest.approx({"bytes_per_hour": 9000, "mean_share": 0.1, "most_share": 0.5})
-    assert found["collection"] == {"most_uncollected": 1.0, "nearly_full": ["s5"], "full": ["s6"]}
+    needs = {"most_uncollected": 1.0, "nearly_full": ["s5"], "full": ["s6"], "no_room_for_spares": []}
+    assert found["collection"] == needs
     assert [each["uncollected"] for each in found["stakes"]] == [None] * 4 + [0.1, 0.85, 1.0, None, None]
     text = ask(troubled)
     for words in ("88.9% usable now", "'s1': runs, but", "'s2': last published at 210 s", "lost about 's2'", "NEEDED"):

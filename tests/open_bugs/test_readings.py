@@ -4,7 +4,6 @@ from icestake.stake.ledger.capacity import Means
 from icestake.stake.ledger.ledger import Ledger
 from tests.open_bugs.marks import expect_failure
 from tests.stake.ledger.net import Net as Ledgers
-from tests.stake.ledger.test_ledger import with_history
 from tests.stake.ledger.test_refusals import outcome
 from tests.stake.net import ROUND_S
 from tests.stake.plots import Plot
@@ -46,15 +45,3 @@ def test_a_wiped_stake_whose_frames_collide_takes_six_submissions_in_20_rounds(r
     assert codes[0] == 0
     expect_failure(request, "for 25 rounds it keeps 85% of its room for readings that may yet come back")
     assert not any(codes)
-
-
-def test_a_dead_stakes_readings_outlast_a_wipe_of_the_survivor_and_its_keeper_three_hours_later(request):
-    net = with_history([(0, 1), (0, 2), (2, 3)], 10)
-    survivor, dead, keeper, beyond = net.nodes
-    dead.silent = True
-    net.run(180)
-    assert set(dead.held()) <= set(keeper.disk)
-    for node in survivor, keeper:
-        net.wipe(node)
-    expect_failure(request, "spares are spread only after 22 hours")
-    assert set(dead.held()) <= set(beyond.disk)

@@ -96,6 +96,7 @@ def read_status(runs: Sequence[Path]) -> Data:
             "most_uncollected": _finite(float(np.fmax.reduce(fill))),
             "nearly_full": names[(fill >= NEARLY_FULL) & (fill < 1)].tolist(),
             "full": names[fill >= 1].tolist(),
+            "no_room_for_spares": [alarm.stake for alarm in alarms if alarm.kind == "spares"],
         },
         "stakes": [
             {"id": name, **dict(zip(columns, row, strict=True))} for name, row in zip(names[rows], cells, strict=True)
@@ -257,6 +258,8 @@ def _collection(collection: Data, stakes: list[Data]) -> Iterator[tuple[str, str
     full, nearly = len(collection["full"]), len(collection["nearly_full"])
     needs = [f"NEEDED: {full:,} full, and taking no more readings"] if full else []
     needs += [f"{nearly:,} at {NEARLY_FULL:.0%} or more"] if nearly else []
+    if short := len(collection["no_room_for_spares"]):
+        needs.append(f"NEEDED: {short:,} have no room for spare copies, so lost stakes' readings are on fewer disks")
     yield (
         "collection",
         "; ".join(needs) or f"not needed yet; the fullest stake is {collection['most_uncollected']:.0%} full",

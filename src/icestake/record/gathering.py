@@ -1,12 +1,11 @@
 """Every reading that a run's folders hold, with what could not be read, and whether a confirmed one may be missing."""
 
 import math
-from collections.abc import Container, Sequence
+from collections.abc import Sequence
 from functools import cache, partial
 from pathlib import Path
 from typing import NamedTuple
 
-import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
@@ -14,7 +13,7 @@ from icestake.errors import noted_in
 from icestake.files import STARTING_FILE
 from icestake.record.accounting import ACKS, traces_in, unaccounted
 from icestake.record.folders import refuse_other_runs
-from icestake.record.machines import current_folders, read_machines
+from icestake.record.machines import current_folders
 from icestake.record.namesakes import keys_granted_twice, name_apart
 from icestake.record.offers import open_offers
 from icestake.record.office_moment import at_one_moment
@@ -26,7 +25,6 @@ from icestake.storage.copies import DISKS
 from icestake.storage.holdings import not_in, read_holdings
 from icestake.storage.releases import Name, Span, load_releases
 from icestake.world.run_folder import RUN_FILE, load_run_scenario
-from icestake.world.scenario import Scenario
 
 _MOST_NAMED = 20
 
@@ -51,14 +49,12 @@ def _gather(runs: Sequence[Path]) -> Gathered:
     refuse_other_runs(runs)
     scenario = load_run_scenario(runs[0])
     acks, in_record, damage = SCHEMAS["acks"].empty_table(), list[str](), list[str]()
-    ran_s = 0.0
     record = None
     with noted_in(in_record):  # first, so that running stakes' disks are newer
         record = open_record(runs, ACKS, ACKS).record
     with noted_in(in_record):
         record = record or Record(runs)
         acks = record.table("acks")
-        ran_s = max(record.last_t_s or 0.0, read_machines(runs, scenario.stakes, scenario.duration_s).ran_s)
     spans = cache(partial(_recorded_spans, [] if in_record else runs))
     traces = traces_in(runs)
     holdings = read_holdings(runs, scenario.stakes.ids, damage, acks, spans)
@@ -82,10 +78,7 @@ def _gather(runs: Sequence[Path]) -> Gathered:
     unheld = not_in(acks, pa.concat_tables([on_disks, collected, logged]))
     if strangers:  # their rows name them otherwise than the record does
         unheld = unheld.filter(pc.invert(pc.is_in(unheld["reading"], on_disks["reading"].combine_chunks())))
-    is_wiped = _wiped(scenario, unheld, ran_s, set(holdings.stakes))
-    if wiped := _count(unheld.filter(is_wiped)):
-        notes.append(f"{wiped:,} acknowledged readings are in no row, since the scenario's faults wiped both ends.")
-    if lost := _count(unheld.filter(~is_wiped)):
+    if lost := _count(unheld):
         doubts.append(f"{lost:,} acknowledged readings are on no disk that was read")
     if not doubts and len(offers := open_offers(on_disks, [acks, collected, holdings.logged], holdings.found)):
         on_disks = not_in(on_disks, offers)
@@ -118,21 +111,6 @@ def _recorded_spans(runs: Sequence[Path]) -> dict[Name, list[Span]]:
             for name, recorded in releases.recorded.items():
                 spans.setdefault(name, []).extend(recorded)
     return spans
-
-
-def _wiped(scenario: Scenario, acks: pa.Table, ran_s: float, read: Container[str]) -> np.ndarray:
-    """Whether the scenario's own faults have since wiped both ends of each. `check` judges those.
-
-    A stake that has come back has a disk again, so a wipe does not excuse one that was not found.
-    """
-    wiped_s: dict[str, float] = {}
-    for fault, rows in scenario.faults:
-        if fault.kind == "crash" and fault.disk != "keep" and fault.start_s <= ran_s + scenario.round_s:
-            for stake in (scenario.stakes.ids[row] for row in rows):
-                if stake in read or fault.end_s > ran_s:
-                    wiped_s[stake] = max(wiped_s.get(stake, -math.inf), fault.end_s)
-    both_s = np.min([[wiped_s.get(stake, -math.inf) for stake in acks[end].to_pylist()] for end in "ab"], axis=0)
-    return both_s >= np.fmin(acks["t_s"].to_numpy(), acks["last_s"].to_numpy()) - scenario.round_s
 
 
 def _count(acks: pa.Table) -> int:

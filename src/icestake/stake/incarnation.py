@@ -239,6 +239,7 @@ class Incarnation:
             self._framer.calm = not (self._isolation.is_calling or self.anchors.disputes.is_urgent)
             payloads, estimate = self._speak(now_s, self._unheard()), self._publisher.carry(now_s)
         self._alarms.set(self._address, "moved", self.displacement.alarm.stands(now_s))
+        self._alarms.set(self._address, "spares", self.ledger.is_short_of_room)
         news = self._acks, self.notes, self._alarms.take(), self._used, self._new_fill(), self.ledger.take_lone()
         self._budget.is_needed, self._budget.is_busy = self.ledger.load.needs_air, not self._censor.settled
         self.ledger.admission.is_busy = self._budget.is_busy

@@ -127,7 +127,8 @@ def test_one_id_with_two_values_is_counted(tmp_path):
         ([wipe(5, [1]), wipe(70, [2])], [], 41.0, False, 0),
         ([wipe(5, [1, 2])], [], 40.0, True, 0),
         ([wipe(5, [1])], [], 40.0, False, 0),  # the other end has lost no disk
-        ([wipe(5, [1]), wipe(70, [2])], [3], None, False, 0),  # the ends could reach each other
+        ([wipe(5, [1]), wipe(70, [2])], [3], None, True, 0),  # so does any stake's copy, if both ends lost their disks
+        ([wipe(5, [1])], [3], None, False, 0),
     ],
 )
 def test_a_collected_reading_stands_in_for_lost_disks_only(tmp_path, faults, holders, collected_m, holds, exempt):

@@ -51,8 +51,12 @@ class Node:
         self.boots += 1
 
     def held(self, peer: "Node | None" = None) -> list[Reading]:
-        peers = [peer.address] if peer else self.disk.peers()
-        return [entry.reading for each in peers for entry in self.disk.log(each)]
+        """In the log of that peer, or else in any, but for what it has `overheard`."""
+        entries = (entry for each in ([peer.address] if peer else self.disk.peers()) for entry in self.disk.log(each))
+        return [entry.reading for entry in entries if not (entry.peer == self.address and entry.unconfirmed)]
+
+    def overheard(self) -> set[Reading]:
+        return {entry.reading for entry in self.disk.log(self.address) if entry.unconfirmed}
 
 
 class Net:

@@ -103,7 +103,7 @@ def test_spares_last_through_a_restart_and_are_handed_to_a_crew_which_frees_thei
     path, readings = disk_path(tmp_path, "own"), [Reading(A, B, 30.0, 41.5, "key"), Reading(B, A, 20.0, 41.25)]
     assert told(Ledger(OWN, SqliteDisk(path), ROUND_S, 0.0), readings) == ([], [], [])
     ledger = Ledger(OWN, SqliteDisk(path), ROUND_S, 600.0)
-    assert told(ledger, [readings[1]._replace(range_m=7.0)], now_s=660.0).notes == []
+    assert told(ledger, readings[1:], now_s=660.0).notes == []
     handed, mark = ledger.uncollected()
     assert sorted(handed) == sorted(readings) == sorted(read_disk(path))
     assert ledger.recall(per_link=8) == [] and ledger.load.fill == 0
@@ -124,7 +124,8 @@ def test_a_stake_without_room_for_a_nearby_stakes_spares_says_so_once():
     ledger, notes = Ledger(OWN, MemoryDisk("own"), ROUND_S, 0.0), []
     for batch in range(200):
         notes += told(ledger, [Reading(A, B, 20.0 * batch - t_s, 40.0) for t_s in range(20)], RELAYS - 1).notes
-    assert len(notes) == 1 and "no room for more spare copies" in notes[0]
+    assert len(notes) == 1 and "no room for more spare copies" in notes[0] and ledger.is_short_of_room
+    assert ledger.collected(ledger.uncollected()[1]) and not ledger.is_short_of_room
 
 
 def test_a_spare_is_not_said_once_others_have_said_it_often_enough():

@@ -129,10 +129,14 @@ def test_at_its_limit_a_stake_takes_no_readings_and_asks_for_a_collection_which_
         times_s = rng.sample(range(-3_000_000, 0), count)
         pile = [Reading(address("a"), address(name), float(t_s), round(rng.gauss(50, 0.2), 2)) for t_s in times_s]
         assert net.stakes["a"].restore(pile) and net.stakes[name].restore(pile)
+
+    def own_of_a():
+        return [each for each in net.disks["a"] if address("a") in each[:2]]
+
     outputs = net.run(DAY_ROUNDS // 2).outputs["a"]
     assert [note for output in outputs for note in output.notes] in ([FULL], [FILLING, FULL])
-    assert outputs[0].fill > 1 and not [each for each in net.disks["a"] if each.t_s > 600]
+    assert outputs[0].fill > 1 and not [each for each in own_of_a() if each.t_s > 600]
     assert net.stakes["a"].neighbours.table[:, CHECKED].max() < 600
     assert all(stake.collected(stake.uncollected()[1]) for stake in net.stakes.values())
     assert net.run(DAY_ROUNDS // 2).outputs["a"][DAY_ROUNDS // 2].fill == 0
-    assert len([each for each in net.disks["a"] if each.t_s > DAY_S / 2]) >= 2
+    assert len([each for each in own_of_a() if each.t_s > DAY_S / 2]) >= 2

@@ -296,7 +296,7 @@ def test_a_survey_stays_open_and_refills_a_disk_as_16_bit_round_stamps_wrap():
     net.rounds = 2**16 - 90
     for name in net.places:
         net.boot(name, wiped=True)
-    held = set(net.run(88).disks["1,1"])
+    held = {each for each in net.run(88).disks["1,1"] if address("1,1") in each[:2]}
     net.boot("1,1", wiped=True)
     for _ in range(50):
         net.run(1)

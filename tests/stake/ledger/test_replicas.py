@@ -168,7 +168,7 @@ def test_a_submission_outlasts_the_death_of_one_end_and_a_wipe_of_the_other_an_h
     net.run(51)
     net.wipe(left := net.nodes[1 - dead])
     net.run(50)
-    assert is_confirmed and "tape" in {reading.key for reading in left.disk}
+    assert is_confirmed and "tape" in {reading.key for node in (left, net.nodes[2]) for reading in node.disk}
 
 
 def test_a_measured_reading_outlasts_the_death_of_one_end_and_a_wipe_of_the_other_two_hours_later():
@@ -196,17 +196,18 @@ def test_readings_that_only_one_folder_has_collected_are_still_protected():
 
 
 @pytest.mark.parametrize("wait", range(0, 30, 5))
-def test_an_outage_brings_a_copy_within_120_rounds_that_takes_no_room_and_goes_when_it_ends(wait):
-    net = with_history([(0, 1), (0, 2), (2, 3)], 20, seed=wait)
-    node, out, keeper, beyond = net.nodes
+def test_an_outage_brings_copies_two_hops_out_within_120_rounds_that_take_no_room_and_go_with_a_collection(wait):
+    net = with_history([(0, 1), (0, 2), (2, 3), (3, 4)], 20, seed=wait)
+    node, out, first, second, beyond = net.nodes
     net.run(100 + wait)
-    out.silent, fill = True, node.ledger.load.fill
+    out.silent, fills = True, [each.ledger.load.fill for each in net.nodes]
     net.run(120)
-    assert copies_on(keeper) == set(node.held(out)) and not copies_on(keeper) & set(beyond.disk)
-    assert node.ledger.load.fill == pytest.approx(fill, rel=0.1)
+    assert set(node.held(out)) <= first.overheard() & second.overheard() and not beyond.overheard()
+    assert [each.ledger.load.fill for each in net.nodes] == fills
     out.silent = False
     net.run(100)
-    assert not any(map(copies_on, net.nodes)) and net.missing() == 0
+    collect(*net.nodes)
+    assert not any(copies_on(each) or each.overheard() for each in net.nodes) and net.missing() == 0
 
 
 def test_copies_of_collected_readings_take_no_room_and_are_given_back():

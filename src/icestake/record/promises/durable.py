@@ -191,12 +191,11 @@ def _check_held(
 
     unseen = unseen_stakes[ends] & ~present
     lost, losses = _disk_losses(run, acks, _taken_s(run, acks, disks, copies), attendance)
-    is_cut_off, is_unprotected = _double_losses(run, reach, acks, lost, losses)
-    exempt = is_unprotected & ~is_collected
+    exempt = _unprotected(run, reach, acks, lost, losses) & ~is_collected
     held, excused = right | unseen, np.asarray(lost.any(axis=0))
-    is_elsewhere = is_collected | (is_cut_off & is_copied)
+    is_elsewhere = is_collected | (excused.all(axis=0) & is_copied)
     is_gone = ~held.any(axis=0) & ~is_elsewhere
-    may_be_copied = is_gone & is_cut_off & ~exempt & unseen_stakes.any()
+    may_be_copied = is_gone & excused.all(axis=0) & ~exempt & unseen_stakes.any()
 
     for clause, blamed in (
         ("value", present & ~right),
@@ -289,16 +288,14 @@ def _disk_losses(
     return lost, losses
 
 
-def _double_losses(
-    run: Run, reach: Reach, acks: _Acks, lost: np.ndarray, losses: list[Incident]
-) -> tuple[np.ndarray, np.ndarray]:
+def _unprotected(run: Run, reach: Reach, acks: _Acks, lost: np.ndarray, losses: list[Incident]) -> np.ndarray:
     """The readings whose ends lost their disks too few connected rounds apart, other than with machines that the
     hosts' copies must outlive.
 
-    First by the rounds of their own link, then counting also those in which a neighbour could have taken a copy.
+    The rounds in which a neighbour could have taken a copy count as connected.
     """
     ends, racks = acks.ends, Racks(run, losses, REPAIR_ROUNDS)
-    is_cut_off, is_unprotected = np.zeros((2, ends.shape[1]), bool)
+    is_unprotected = np.zeros(ends.shape[1], bool)
     both = np.flatnonzero(lost.any(axis=0).all(axis=0))
     machine, rounds = run.machines.of_stake, [run.rounds_by(loss.fault.start_s) for loss in losses]
     whole = [whole_hosts(run, loss) for loss in losses]
@@ -316,21 +313,20 @@ def _double_losses(
                 which, first, second = which[kept], first[kept], second[kept]
             if len(which):
                 codes, link = np.unique(first * len(machine) + second, return_inverse=True)
-                near, bare = _too_close(reach, np.array(np.divmod(codes, len(machine))), rounds[early], rounds[late])
-                is_cut_off[which] |= near[link]
-                is_bare = bare[link]
+                links = np.array(np.divmod(codes, len(machine)))
+                is_bare = _too_close(reach, links, rounds[early], rounds[late])[link]
                 if is_bare.any():
                     is_bare[is_bare] = ~must_have_copied(run, reach, second[is_bare], losses[early], losses[late])
                 is_unprotected[which] |= is_bare
-    return is_cut_off, is_unprotected
+    return is_unprotected
 
 
-def _too_close(reach: Reach, links: np.ndarray, first: int, stop: int) -> tuple[np.ndarray, np.ndarray]:
+def _too_close(reach: Reach, links: np.ndarray, first: int, stop: int) -> np.ndarray:
     near = np.ones(links.shape[1], bool)
     if stop - first < REPAIR_ROUNDS:
-        return near, near
+        return near
     span = np.repeat([[first], [stop]], len(near), axis=1)
     near = ~reach.connected(links, span[0], span[1], REPAIR_ROUNDS)
     bare = near.copy()
     bare[near] = ~reach.protected(links[:, near], span[0, near], span[1, near], REPAIR_ROUNDS)
-    return near, bare
+    return bare

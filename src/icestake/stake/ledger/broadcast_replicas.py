@@ -1,28 +1,32 @@
-"""Spare copies, for readings that one lost stake has left at a single end: they go to every stake that has room.
+"""Spare copies: other links' readings, which a stake keeps for nobody in particular and which count against no limit.
 
-One keeper can be wiped along with that end. A broadcast reaches dozens of disks for the same bytes, so spares name no
-addressee and get no answer. As in Trickle (RFC 6206), a stake says one only until it has been said a few times in its
-earshot. Whenever a neighbour restarts, they are said again. They count against no limit, and refills go first.
+One keeper can be wiped along with the end that is left. A broadcast reaches dozens of disks for the same bytes, so
+spares name no addressee and get no answer. As in Trickle (RFC 6206), a stake says one only until it has been said a
+few times in its earshot. The log of a peer that is out of reach goes to every stake that has room, and is said again
+whenever a neighbour restarts. Refills go first.
+
+The log of a peer that is only missing goes two hops, since most such peers come back. Those copies are *quiet*, as
+are overheard ones: they are never said again, and have a room of their own.
 """
 
 import math
 import zlib
 from array import array
-from bisect import bisect_right, insort
-from collections.abc import Iterable, Iterator, Sequence
+from bisect import bisect_left
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
-from itertools import groupby
-from operator import attrgetter
 
 from icestake.stake.ledger import records as wire
 from icestake.stake.ledger.capacity import BULK_ROUNDS, MOST_TRIES, Means
-from icestake.stake.ledger.disk import Changes, Disk, Entry, log_order
+from icestake.stake.ledger.disk import Changes, Disk, DiskError, Entry, log_order
 from icestake.stake.ledger.packing import rough_bytes
 from icestake.stake.ledger.senders import Senders
 from icestake.stake.ports import ADDRESS_BYTES, Reading
 
 RELAYS, RELAYS_AGAIN = 255, 4  # by stakes to which they are new: from the end, and after a restart
 SAYINGS = 3
+MOST_QUIET = 8192  # copies: a season's overheard readings at twelve neighbours, in half a megabyte of the disk
 BYTES_SHARE, CREDIT_ROUNDS = 2 / 3, 5  # of a stake's, at most; one that slept may catch up on so many rounds
 YIELD_ROUNDS = 10  # to the refills and beliefs that follow a restart
 MOST_LIMITS = 4  # a stake takes spares up to so many times its limit, over the root of the hops that they have come
@@ -32,7 +36,7 @@ WORTHWHILE_ROOM = 64
 _NO_ROOM = "it has no room for more spare copies, so lost stakes' readings are on fewer disks; collect them"
 
 _Ends = tuple[int, int]
-_series = attrgetter("a", "b", "key")
+_Topic = tuple[_Ends, bool]  # a link, and whether its readings go only two hops
 
 
 @dataclass(slots=True)
@@ -41,69 +45,109 @@ class _Unsaid:
     times: dict[Reading, int]  # newest first
 
 
+class _Held:
+    """A set of readings, in eight bytes each."""
+
+    def __init__(self) -> None:
+        self.hashes = array("q")
+
+    def __contains__(self, reading: Reading) -> bool:
+        return self._find(reading)[2]
+
+    def set(self, reading: Reading, is_held: bool) -> None:
+        value, at, was_held = self._find(reading)
+        self.hashes[at : at + was_held] = array("q", [value] * is_held)
+
+    def _find(self, reading: Reading) -> tuple[int, int, bool]:
+        a, b, t_s, range_m, key = reading[:5]
+        value = hash((a, b, t_s + 0.5, range_m, zlib.crc32(key.encode())))  # the same in every process
+        at = bisect_left(self.hashes, value)
+        return value, at, at < len(self.hashes) and self.hashes[at] == value
+
+
 class Spares:
-    """On the disk they are the log whose peer is the stake itself. Its methods may raise `DiskError`."""
+    """On the disk they are the log whose peer is the stake itself, where the quiet ones are marked `unconfirmed`.
+
+    Its methods may raise `DiskError`.
+    """
 
     def __init__(self, own_address: int, disk: Disk, senders: Senders, means: Means, round_s: float) -> None:
         self.due_s = math.inf  # from then on there is something to say
         self._own, self._disk, self._senders, self._means, self._round_s = own_address, disk, senders, means, round_s
-        self._times_s: dict[tuple[int, int, str], array[float]] = {}  # of those held, in order, by ends and key
-        self._held_bytes = 0.0
+        self._held, self._quiet = _Held(), _Held()
+        self._held_bytes = 0.0  # of all but the quiet
         self._distant_bytes = 0.0  # of those, what this life took from beyond the district. It displaces no others
-        self._is_short = False  # of room, since the last collection
-        self._unsaid: dict[_Ends, _Unsaid] = {}  # in the order of saying
+        self.is_short = False  # of room, since the last collection
+        self._unsaid: dict[_Topic, _Unsaid] = {}  # in the order of saying
+        self._said = _Held()  # of missing peers' logs, since a neighbour last restarted
         self._last_heard: Sequence[wire.Spare] = ()  # held so that `wire` need not unpack them for the next hearer
-        self._note(entry.reading for entry in disk.log(own_address))
+        self._note(disk.log(own_address), is_held=True)
 
     @property
     def entries(self) -> list[Entry]:
-        return self._disk.log(self._own) if self._times_s else []
+        return self._disk.log(self._own) if self._held.hashes or self._quiet.hashes else []
 
     def spread(self, readings: list[Reading], now_s: float) -> None:
         """Takes the log of a peer that is out of reach."""
         self._store(readings)
         self._plan(readings, RELAYS, SAYINGS, now_s)
 
+    def spread_locally(self, readings: list[Reading], now_s: float) -> None:
+        """Takes the log of a peer that is missing."""
+        self._plan(new := [each for each in readings if each not in self._said], 1, SAYINGS, now_s, is_local=True)
+        for reading in new:
+            self._said.set(reading, True)
+
     def keep(self, readings: list[Reading]) -> None:
         """Takes copies for which the stake's own limit has no room."""
         self._store(readings)
 
-    def hear(self, batches: Sequence[wire.Spare], now_s: float) -> list[str]:
+    def hear(self, batches: Sequence[wire.Spare], overheard: list[Reading], now_s: float) -> list[str]:
         """Returns a note for the log when it first has no room for some from its own district."""
-        self._last_heard, was_short = batches or self._last_heard, self._is_short
+        self._last_heard, was_short = batches or self._last_heard, self.is_short
         new: dict[Reading, int] = {}
-        for relays, readings in batches:
+        for relays, readings, is_local in batches:
             ends = _ends(readings[0])
-            if (unsaid := self._unsaid.get(ends)) and relays <= unsaid.relays:
-                self._count(ends, readings)
-            if self._has_room(hops := self._hops(ends, relays)):
-                new |= dict.fromkeys(self._lacking(readings), relays)
-            elif hops <= DISTRICT_HOPS and not self._is_short:
-                self._is_short = any(self._lacking(readings))
+            if (unsaid := self._unsaid.get((ends, is_local))) and relays <= unsaid.relays:
+                self._count((ends, is_local), readings)
+            if is_local:
+                overheard += readings
+                self._plan(readings if relays else (), 0, 1, now_s, is_local=True)
+            elif self._has_room(hops := self._hops(ends, relays)):
+                new |= dict.fromkeys((each for each in readings if each not in self._held), relays)
+            elif hops <= DISTRICT_HOPS and not self.is_short:
+                self.is_short = any(each not in self._held for each in readings)
         stored = self._store(new)
         distant = (each for each in stored if self._hops(_ends(each), new[each]) > DISTRICT_HOPS)
         self._distant_bytes += sum(map(rough_bytes, distant))
         for relays in sorted({new[each] - 1 for each in stored} - {-1}):
             self._plan([each for each in stored if new[each] == relays + 1], relays, SAYINGS - 1, now_s)
-        return [_NO_ROOM] if self._is_short and not was_short else []
+        with suppress(DiskError):  # nothing rests on these, so the next commit of readings can report it
+            self._store((each for each in overheard if each not in self._quiet), is_quiet=True)
+            if len(self._quiet.hashes) > MOST_QUIET:
+                self._make_room()
+        return [_NO_ROOM] if self.is_short and not was_short else []
 
     def say_again(self, now_s: float) -> None:
         """A neighbour may have lost its spares, and those that still have them may be next."""
-        held = (entry.reading for entry in self.entries)
+        held = (entry.reading for entry in self.entries if not entry.unconfirmed) if self._held.hashes else ()
+        self._said = _Held()
         self._plan(held, RELAYS_AGAIN, SAYINGS, now_s + YIELD_ROUNDS * self._round_s)
 
     def drop(self, entries: list[Entry]) -> None:
         """These are collected."""
         if entries:
-            self._disk.commit(Changes(drop=entries))
-            self._is_short = False
-        for _, reading, _, _ in entries:
-            (times_s := self._times_s[_series(reading)]).remove(reading.t_s)
-            if not times_s:
-                del self._times_s[_series(reading)]
-            self._held_bytes -= rough_bytes(reading)
-            self._count(_ends(reading), [reading], MOST_TRIES)
+            self._drop(entries)
+            self.is_short = False
+        for reading in (entry.reading for entry in entries if self._unsaid):
+            self._count((_ends(reading), False), [reading], MOST_TRIES)
         self._distant_bytes = min(self._distant_bytes, self._held_bytes)
+
+    def forget(self, readings: Iterable[Reading]) -> None:
+        """Drops any quiet copies of these."""
+        if entries := [Entry(self._own, each, unconfirmed=True) for each in readings if each in self._quiet]:
+            with suppress(DiskError):
+                self._drop(entries)
 
     @property
     def least_room(self) -> int:
@@ -113,16 +157,16 @@ class Spares:
 
     def compose(self, now_s: float, room: int) -> bytes:
         section = b""
-        for ends, unsaid in list(self._unsaid.items()):
+        for topic, unsaid in list(self._unsaid.items()):
             most = max(unsaid.times.values())
             readings = [reading for reading, times in unsaid.times.items() if times == most]
-            record, count = wire.pack_spare(unsaid.relays, readings, room - len(section))
+            record, count = wire.pack_spare(unsaid.relays, readings, room - len(section), is_local=topic[1])
             if not (count or section) and room >= self._means.max_room - wire.STAMP_BYTES - 1:
-                self._count(ends, readings[:1], MOST_TRIES)  # no frame of this radio holds it
+                self._count(topic, readings[:1], MOST_TRIES)  # no frame of this radio holds it
             if not count:
                 break
             section += record
-            self._count(ends, readings[:count])
+            self._count(topic, readings[:count])
         self._sort()
         if self._unsaid:
             rounds = (len(section) + self._means.frame_bytes) / (BYTES_SHARE * self._means.round_bytes)
@@ -139,36 +183,49 @@ class Spares:
             return self._held_bytes < DISTANT_LIMITS * limit_bytes
         return self._held_bytes - self._distant_bytes < MOST_LIMITS / math.sqrt(min(hops, FAR_HOPS)) * limit_bytes
 
-    def _store(self, readings: Iterable[Reading]) -> list[Reading]:
-        new = list({log_order(each): each for each in self._lacking(readings)}.values())
-        if new:
-            self._disk.commit(Changes(enter=[Entry(self._own, reading) for reading in new]))
-            self._note(new)
+    def _store(self, readings: Iterable[Reading], is_quiet: bool = False) -> list[Reading]:
+        """Returns those that are new. One that was quiet is so no longer."""
+        new = [each for each in dict.fromkeys(readings) if each not in self._held]
+        if entries := [Entry(self._own, reading, unconfirmed=is_quiet) for reading in new]:
+            self._disk.commit(Changes(enter=entries))
+            self._note(entries, is_held=True)
         return new
 
-    def _lacking(self, readings: Iterable[Reading]) -> Iterator[Reading]:
-        for series, run in groupby(readings, _series):
-            times_s = self._times_s.get(series) or (math.inf,)
-            yield from [each for each in run if times_s[bisect_right(times_s, each.t_s) - 1] != each.t_s]
+    def _make_room(self) -> None:
+        """Drops an eighth of the quiet copies: those of links out of earshot first, and the oldest first."""
+        quiet = sorted((each for each in self.entries if each.unconfirmed), key=self._is_of_earshot)
+        self._drop(dropped := quiet[: MOST_QUIET // 8])
+        self.is_short |= any(map(self._is_of_earshot, dropped))
 
-    def _note(self, readings: Iterable[Reading]) -> None:
-        for reading in readings:
-            insort(self._times_s.setdefault(_series(reading), array("d")), reading.t_s)
-            self._held_bytes += rough_bytes(reading)
+    def _is_of_earshot(self, entry: Entry) -> bool:
+        return self._is_near(_ends(entry.reading))
 
-    def _plan(self, readings: Iterable[Reading], relays: int, times: int, from_s: float) -> None:
+    def _drop(self, entries: list[Entry]) -> None:
+        self._disk.commit(Changes(drop=entries))
+        self._note(entries, is_held=False)
+
+    def _note(self, entries: Iterable[Entry], is_held: bool) -> None:
+        for _, reading, is_quiet, _ in entries:
+            self._quiet.set(reading, is_held and is_quiet)
+            if not is_quiet:
+                self._held.set(reading, is_held)
+                self._held_bytes += rough_bytes(reading) if is_held else -rough_bytes(reading)
+
+    def _plan(
+        self, readings: Iterable[Reading], relays: int, times: int, from_s: float, is_local: bool = False
+    ) -> None:
         """Where few can pass them on, as in a single file, they are said until one has surely heard them."""
-        if (onward := len(self._senders.lives) - 1) > 0:
+        if (onward := len(self._senders.lives) - 1) > 0 and (relays or not is_local):
             times = max(times, math.ceil(self._means.tries / onward))
         if ordered := sorted(readings, key=log_order, reverse=True):
             for reading in ordered:
-                unsaid = self._unsaid.setdefault(_ends(reading), _Unsaid(relays, {}))
+                unsaid = self._unsaid.setdefault((_ends(reading), is_local), _Unsaid(relays, {}))
                 unsaid.relays, unsaid.times[reading] = max(unsaid.relays, relays), times
             self._sort()
             self.due_s = from_s if self.due_s == math.inf else self.due_s
 
-    def _count(self, ends: _Ends, said: Iterable[Reading], times: int = 1) -> None:
-        if (unsaid := self._unsaid.get(ends)) is None:
+    def _count(self, topic: _Topic, said: Iterable[Reading], times: int = 1) -> None:
+        if (unsaid := self._unsaid.get(topic)) is None:
             return
         for reading in said:
             if reading in unsaid.times:
@@ -176,14 +233,14 @@ class Spares:
                 if unsaid.times[reading] <= 0:
                     del unsaid.times[reading]
         if not unsaid.times:
-            del self._unsaid[ends]
+            del self._unsaid[topic]
             self.due_s = self.due_s if self._unsaid else math.inf
 
     def _sort(self) -> None:
         """The least said lead, and links in earshot. Beyond that each stake has its own order, to share the work."""
 
-        def turn(item: tuple[_Ends, _Unsaid]) -> tuple[int, bool, int]:
-            ends, unsaid = item
+        def turn(item: tuple[_Topic, _Unsaid]) -> tuple[int, bool, int]:
+            (ends, _), unsaid = item
             lot = zlib.crc32((self._own + sum(ends)).to_bytes(ADDRESS_BYTES + 1))
             return -max(unsaid.times.values()), not self._is_near(ends), lot
 

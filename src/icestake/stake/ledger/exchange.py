@@ -68,6 +68,7 @@ class Exchange:
         self._withheld: set[Reading] = set()  # from the estimator, as their acknowledgement went with a failed commit
         self._waiting = Synced([], [reading for reading in book.submitted() if reading in self._unreported], [])
         self._answers: list[tuple[Reply, bytes, bool, int]] = []
+        self._answered: dict[bytes, Entry] = {}  # offers, by code
         if book.is_synced:
             self._resume()
         else:  # the disk may never take a write again, and the other ends may have acknowledged these and lost them
@@ -139,9 +140,17 @@ class Exchange:
 
     def take_answers(self, link: Link, answers: Answers, now_s: float) -> None:
         """Answers name no addressee, and most are for other stakes."""
-        for at in range(0, len(answers.codes), wire.CODE_BYTES):
-            if flight := self.outbox.settle(link, answers.codes[at : at + wire.CODE_BYTES]):
+        for code in answers.each:
+            if flight := self.outbox.settle(link, code):
                 self._take_answer(link, flight, answers.reply, now_s)
+                if answers.reply is Reply.HELD and flight.cargo in (Cargo.OFFER, Cargo.REOFFER):
+                    self._answered[code] = Entry(link.peer, flight.readings[0])
+
+    def take_answered(self) -> list[bytes]:
+        """After a commit: the codes of this stake's offers that it has made firm."""
+        answered, self._answered = self._answered, {}
+        book = self.book
+        return [code for code, each in answered.items() if book.is_firm(each) and book.version_of(each) == each.reading]
 
     def doubt(self, peer: int, now_s: float, emptied: bool = False, restarted_s: float | None = None) -> None:
         """Makes sure that the peer holds what is on this disk of its log."""

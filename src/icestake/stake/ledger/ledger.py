@@ -19,8 +19,9 @@ from icestake.stake.ledger.capacity import LEAST_ROOM, Means
 from icestake.stake.ledger.cursor import hash_of
 from icestake.stake.ledger.disk import DERIVED_ID, Disk, DiskDamagedError, DiskError, Entry, each_once, peer_of
 from icestake.stake.ledger.exchange import Exchange, Synced
+from icestake.stake.ledger.overhearing import Overhearer
 from icestake.stake.ledger.pending import NOTHING, OWN_FRAME, RIDE_ALONG, Link
-from icestake.stake.ledger.replicas import Copies
+from icestake.stake.ledger.replicas import MISSING_ROUNDS, Copies
 from icestake.stake.ledger.senders import MAX_SENDERS, News, RollCall, Rota, Senders
 from icestake.stake.ports import Reading
 from icestake.stake.radio.budget import Supply
@@ -55,6 +56,7 @@ class Ledger:
         self.load = Load(own_address, means, self.senders, round_s, now_s)
         self.copies = Copies(own_address, self.senders, self.load, means, round_s, now_s)
         self.admission = Admission(self.load, self.senders, means, round_s)
+        self.overhearer = Overhearer(own_address)
         self._roll_call = RollCall(self.senders, round_s, means.is_slow, means.is_cramped)
         self._rota = Rota(own_address, self.senders, round_s, now_s)
         self._own, self._tag = own_address, wire.tag(own_address)
@@ -66,7 +68,7 @@ class Ledger:
         self._doubts: dict[int, bool] = {}  # peers whose logs are yet to be checked, and whether they began empty
         self._result = Synced([], [], [])
         self._lone: Sequence[Reading] = ()
-        self._failing = False
+        self._failing = self._has_met = False
         self._saved_delivery = b""
         self._taken = True  # something may be waiting for a commit
         self._fresh_from_s = self._unsure_before_s = self._composed_s = -math.inf
@@ -122,11 +124,12 @@ class Ledger:
 
         return self._between_wakes(act)
 
-    def uncollected(self) -> tuple[list[Reading], bytes]:
+    def uncollected(self, overheard: bool = True) -> tuple[list[Reading], bytes]:
         """The readings that a crew has yet to take, and a mark that names them. One that may be refused is left."""
         entries = self._attempt(self._collectable)
         if entries is None:
             raise DiskError("the stake cannot read its disk")
+        entries = [each for each in entries if overheard or not (each.peer == self._own and each.unconfirmed)]
         return each_once(entries, self._own), b"".join({mark_of(entry.reading) for entry in entries})
 
     def collected(self, mark: bytes) -> bool:
@@ -147,6 +150,10 @@ class Ledger:
 
         return self._between_wakes(act)
 
+    def forget(self, readings: Sequence[Reading]) -> None:
+        """Takes a neighbour's word that these are safe elsewhere, which is enough to free overheard copies."""
+        self._attempt(lambda exchange: exchange.spares.forget(readings))
+
     def hear(self, sender: int, section: bytes, now_s: float, boot: int = 0) -> bool:
         """Takes the section of any valid frame, even an empty one, with the time at which the frame arrived.
 
@@ -156,6 +163,7 @@ class Ledger:
         if usual == (boot, section) and not is_awaited:
             return False
         is_named = len(section) > wire.BATCH_BYTES and (self._tag in section or wire.EVERYONE in section)
+        is_named = is_named or (len(section) > wire.HEAD_BYTES and self.overhearer.follows(sender))
         if usual and usual[0] == boot and usual[1] == wire.head_of(section) and not (is_awaited or is_named):
             return False
         if len(self.usual) >= MAX_SENDERS - 1:
@@ -165,9 +173,10 @@ class Ledger:
         if news in (News.MET, News.RESTARTED):
             self._doubts[sender] = news is News.RESTARTED and wire.began_empty(wire.stamp_of(section))
             self.copies.note_restart(sender, now_s)
+        self._has_met |= news is not None
         if news and self._stamp:
             self._announcements = self.means.tries  # the sender has not seen my stamp yet, or has forgotten it
-        if self.senders.is_refilling(sender) or sender in self.copies.partners:
+        if self.senders.is_refilling(sender):
             self.usual.pop(sender, None)
         else:
             self.usual[sender] = boot, wire.head_of(section)
@@ -196,6 +205,10 @@ class Ledger:
         if now_s >= self.copies.due_s:
             self.usual.clear()  # so that each sender is noted as heard now and then
             self._attempt(self._copy)
+            self._has_met = True
+        if self._has_met:
+            self._has_met = False
+            self.overhearer.choose(self.senders.heard_s, now_s - MISSING_ROUNDS * self._round_s)
         self._review()
         result, self._result = self._result, Synced([], [], [])
         return result
@@ -225,7 +238,7 @@ class Ledger:
             return OWN_FRAME
         if self.load.hushed and not (self._is_rested(now_s) or self.load.pressed or self.load.is_hub):
             urgency = min(urgency, RIDE_ALONG)
-        return urgency or (RIDE_ALONG if self.head else NOTHING)
+        return urgency or (RIDE_ALONG if self.head or self.overhearer.codes else NOTHING)
 
     def overdue(self, now_s: float) -> bool:
         """True if a new reading is running late: stop ranging, and give `compose` a whole frame without delay."""
@@ -264,7 +277,9 @@ class Ledger:
         self._composed_s, self._announcements = now_s, max(self._announcements - 1, 0)
         self._composed += 1
         section = self.head + (self._exchange.outbox.compose(now_s, room - len(self.head)) if self._exchange else b"")
-        return section + spares.compose(now_s, room - len(section)) if (spares := self._due_spares(now_s)) else section
+        if spares := self._due_spares(now_s):
+            section += spares.compose(now_s, room - len(section))
+        return section if self.load.saving else section + self.overhearer.compose(room - len(section))
 
     @property
     def backlog(self) -> int:
@@ -306,7 +321,12 @@ class Ledger:
     @property
     def absent(self) -> frozenset[int]:
         """The peers that have been unheard for so long that their logs have another copy."""
-        return self._exchange.book.covered | self._exchange.book.lodged if self._exchange else frozenset()
+        return self._exchange.book.covered | self.copies.missing if self._exchange else frozenset()
+
+    @property
+    def is_short_of_room(self) -> bool:
+        """Whether it has turned nearby stakes' spares away, or dropped some, since the last collection."""
+        return self._exchange is not None and self._exchange.spares.is_short
 
     def is_unanswered(self, reading: Reading) -> bool:
         return reading.b in self._links and reading in self._links[reading.b].offers.owed
@@ -356,6 +376,7 @@ class Ledger:
         """Readings and answers go into one commit. Repairs are then planned from the disk, in the order heard."""
         cursors: dict[int, wire.Cursor] = {}
         spares: list[wire.Spare] = []
+        overheard: list[Reading] = []
         if exchange.is_stuck:
             self._attempt(self._commit)
             if exchange is not self._exchange:
@@ -375,12 +396,17 @@ class Ledger:
                 self._roll_call.presumed.discard(sender)
                 records = self._take(exchange, sender, section, heard_s)
                 cursors.update((sender, record) for record in records if isinstance(record, wire.Cursor))
-                spares += [record for record in records if isinstance(record, wire.Spare)]
+                is_followed = self.overhearer.follows(sender)
+                spares += [
+                    each for each in records if isinstance(each, wire.Spare) and (is_followed or not each.is_local)
+                ]
+                overheard += self.overhearer.hear(sender, records) if is_followed else ()
             if any(news in (News.MET, News.RESTARTED) for *_, news in self._inbox):
                 exchange.spares.say_again(self._now_s)
             if not exchange.is_stuck:
                 self._commit(exchange)
-                self._result.notes.extend(exchange.spares.hear(spares, self._now_s))
+                self.overhearer.codes += exchange.take_answered()
+                self._result.notes.extend(exchange.spares.hear(spares, overheard, self._now_s))
         finally:  # a disk that takes no writes may still be read
             self._pay_doubts(exchange)
             for peer, theirs in cursors.items():
@@ -399,8 +425,10 @@ class Ledger:
 
     def _take(self, exchange: Exchange, sender: int, section: bytes, heard_s: float) -> list[wire.Record]:
         """Acts on a section's batches and answers. Returns all its records."""
+        if sender == self._own:
+            return []
         try:
-            records = wire.unpack(section, sender, self._own) if sender != self._own else []
+            records = wire.unpack(section, sender, self._own, self.overhearer.follows(sender))
         except ValueError:
             self.malformed += 1
             return []
@@ -443,9 +471,13 @@ class Ledger:
 
     def _copy(self, exchange: Exchange) -> None:
         book, now_s = exchange.book, self._now_s
-        for partner in filter(book.knows, self.copies.to_ask(now_s)):
-            exchange.compare(partner)
-        if exchange.is_stuck or (away := self.copies.review(book, exchange.outbox, now_s)) is None:
+        if exchange.is_stuck:
+            return
+        away = self.copies.review(book, exchange.outbox, now_s)
+        for peer in sorted(self.copies.missing):
+            own = (each for each in book.log(peer) if not (each.collected or each.is_copy(self._own)))
+            exchange.spares.spread_locally([each.reading for each in own if not book.is_open(each)], now_s)
+        if away is None:
             return
         keepers = {entry.peer for entry in book.waiting}
         self._commit(exchange)

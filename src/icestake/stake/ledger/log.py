@@ -43,7 +43,6 @@ class Log:
         self.tallies: dict[int, Tally] = {}
         self.copies_changed = 0  # counts the copies and submissions that have been found, entered, dropped or collected
         self.covered: frozenset[int] = frozenset()  # peers out of reach, whose logs have a second copy
-        self.lodged: frozenset[int] = frozenset()  # peers that are missing, whose logs have one too, but no spares yet
         self.unkept: frozenset[int] = frozenset()  # those of them for some of whose readings no keeper had room
         self.surplus: set[tuple[int, Reading]] = set()  # copies that are about to be released
         self.debt_bytes = 0.0  # what it would take to refill every other peer with what is not collected
@@ -186,7 +185,7 @@ class Log:
 
     def debts(self) -> dict[int, float]:
         """By peer, the bytes of its refill."""
-        moved = (self.covered | self.lodged) - self.unkept
+        moved = self.covered - self.unkept
         return {peer: refill_bytes(each.size_bytes) for peer, each in self.tallies.items() if peer not in moved}
 
     def owed_bytes(self, peer: int) -> float:

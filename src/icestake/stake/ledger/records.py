@@ -7,6 +7,7 @@ quotes the code of either. A batch of *spares* is for everyone, and gets no answ
 import hashlib
 import math
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from enum import IntEnum
 from typing import NamedTuple
 from weakref import WeakValueDictionary
@@ -54,6 +55,10 @@ class Answers(NamedTuple):
     codes: bytes
     busy: bool = False  # more answers are waiting, so a missing one does not mean loss
 
+    @property
+    def each(self) -> list[bytes]:
+        return [self.codes[at : at + CODE_BYTES] for at in range(0, len(self.codes), CODE_BYTES)]
+
 
 class Cursor(NamedTuple):
     """Names all that a stake holds in its log with the addressee."""
@@ -73,6 +78,22 @@ class Batch(NamedTuple):
 class Spare(NamedTuple):
     relays: int  # times that it is yet to be passed on
     readings: list[Reading]
+    is_local: bool = False  # an end is only missing, so its hearers keep it as they keep what they overhear
+
+
+class Overheard(NamedTuple):
+    """A batch for another stake. It is unpacked only when it is wanted."""
+
+    code: bytes
+    cargo: Cargo
+    body: bytes
+    ends: tuple[int, int]  # its sender and its addressee
+
+    def readings(self) -> list[Reading]:
+        """None if it is malformed."""
+        with suppress(ValueError):
+            return _unpack_batch(self.body, self.ends)[1]
+        return []
 
 
 class Notice(NamedTuple):
@@ -84,7 +105,7 @@ class _Readings(list[Reading]):
     """A plain list takes no weak reference."""
 
 
-Record = Answers | Cursor | Batch | Spare
+Record = Answers | Cursor | Batch | Spare | Overheard
 _spares: WeakValueDictionary[bytes, _Readings] = WeakValueDictionary()
 
 
@@ -180,13 +201,16 @@ def pack_batch(sender: int, peer: int, cargo: Cargo, readings: Sequence[Reading]
     return header + tag(peer) + body, len(parts) - 1
 
 
-def pack_spare(relays: int, readings: Sequence[Reading], room: int) -> tuple[bytes, int]:
+def pack_spare(relays: int, readings: Sequence[Reading], room: int, is_local: bool = False) -> tuple[bytes, int]:
     everyone = int.from_bytes(bytes((relays,)) + EVERYONE, "little")
-    return pack_batch(everyone, everyone, Cargo.REFILL, readings, room)
+    return pack_batch(everyone, everyone, Cargo.COPY if is_local else Cargo.REFILL, readings, room)
 
 
-def unpack(section: bytes, sender: int, receiver: int) -> list[Record]:
-    """The answers and spares in a section, and the records for `receiver`. Raises ValueError if it is malformed."""
+def unpack(section: bytes, sender: int, receiver: int, overhears: bool = False) -> list[Record]:
+    """The answers and spares in a section, the records for `receiver`, and if it `overhears`, the other batches.
+
+    Raises ValueError if it is malformed.
+    """
     at, own_tag = len(stamp_of(section)), tag(receiver)
     records: list[Record] = []
     while at < len(section):
@@ -208,7 +232,9 @@ def unpack(section: bytes, sender: int, receiver: int) -> list[Record]:
             if named == own_tag and at <= len(section):
                 records.append(_unpack_addressed(section[start:at], body, (sender, receiver)))
             elif named[1:] == EVERYONE and header >= _BATCH:
-                records.append(Spare(named[0], _unpack_spare(body)))
+                records.append(Spare(named[0], _unpack_spare(body), _cargo_of(body) is Cargo.COPY))
+            elif overhears and header >= _BATCH and (ends := (sender, int.from_bytes(named, "little")))[1] != sender:
+                records.append(Overheard(code(section[start:at], *ends), _cargo_of(body), body, ends))
     if at > len(section):
         raise ValueError("the section ends early")
     return records
@@ -220,6 +246,10 @@ def _unpack_addressed(record: bytes, body: bytes, ends: tuple[int, int]) -> Curs
         length, total = int.from_bytes(body[:COUNT_BYTES]), int.from_bytes(body[COUNT_BYTES:])
         return Cursor(quoted, length, total, is_reply(record))
     return Batch(quoted, *_unpack_batch(body, ends))
+
+
+def _cargo_of(body: bytes) -> Cargo:
+    return Cargo(packing.Bits(body[:1]).number(1))
 
 
 def _unpack_spare(body: bytes) -> list[Reading]:

@@ -1,6 +1,5 @@
-"""A second copy again: when a peer has missed six heartbeats, its uncollected readings go into a neighbour's log too.
+"""A second copy again: when a peer has been unheard for most of a day, its readings go into a neighbour's log too.
 
-A submitted reading cannot be measured again, so it goes after three. Collected ones follow after most of a day.
 From then on the copies are kept like any others: whichever of the two loses its disk gets them back.
 A keeper that hears the other end passes them on to it. Then there are three in a chain, and each can mend the next.
 A keeper without room refuses them, and holds them only as spares. Copies that are no longer needed are released.
@@ -26,7 +25,6 @@ REVIEW_S = 3600.0
 AWAY_S, AWAY_ROUNDS = DAY_S - 2 * REVIEW_S, 25  # unheard for both of these, a peer is out of reach
 LOST_ROUNDS = 120  # ... or for this long, if it is reported lost. Most that are only restarted are back by then
 WATCH_ROUNDS, SILENT_ROUNDS = 8, 32  # a keeper is watched, and replaced in time for a refill that it would miss
-QUIET_ROUNDS, ANSWER_ROUNDS = 30, 6  # a submission's other end is asked after the first, and silent after the second
 LOOK_ROUNDS, MISSING_ROUNDS = 30, 60  # every peer is listened for this often, and is missing if unheard for so long
 SETTLE_ROUNDS = 2, 20  # a stake that has just booted, or has heard nobody for long, listens as long as it can afford
 LODGING_DEARER = 1.5  # than a refill: copies name their link, and all wait for the answers of one keeper
@@ -44,13 +42,13 @@ class Copies:
         self._heard_s, self._listening_s = -math.inf, now_s  # the last frame, and the first after a silence
         self._near: list[int] = []  # as of the last review
         self._keepers: set[int] = set()  # of uncollected readings of this stake's own links
-        self.partners: dict[int, float] = {}  # the other ends of its uncollected submissions, watched since then
-        self._asked_s: dict[int, float] = {}  # when each of them was asked in its present silence
+        self._partners: set[int] = set()  # the other ends of its uncollected submissions
+        self.missing: frozenset[int] = frozenset()  # peers whose logs go to the stakes nearby until they are away
         self._unheard_s: dict[int, float] = {}  # by peer with uncollected readings: for how long, while others were not
         self.looked_s = now_s  # since then, a frame of each sender has been opened
         self._spared: dict[int, set[Reading]] = {}  # by keeper that has refused them in its present life
         self._released: set[tuple[int, Reading]] = set()  # so they are not passed on to that end again
-        self._seen: tuple = frozenset(), frozenset(), 0, frozenset()  # at the last look through the logs
+        self._seen: tuple = frozenset(), frozenset(), 0  # at the last look through the logs
         self._is_unfinished = False  # the next review must look again regardless
         self.due_s = now_s + SETTLE_ROUNDS[1] * round_s
 
@@ -90,11 +88,10 @@ class Copies:
             return None
         silent_s = now_s - SILENT_ROUNDS * self._round_s
         silent = frozenset(each for each in self._keepers if heard_s.get(each, -math.inf) < silent_s)
-        silent |= {each for each, at_s in self._asked_s.items() if at_s <= now_s - ANSWER_ROUNDS * self._round_s}
-        missing = self._missing(book, now_s) - away
-        since_s = silent_s if self._keepers or self.partners or missing else now_s - self._lately_s
+        self.missing = self._missing(book, now_s) - away
+        since_s = silent_s if self._keepers else now_s - self._lately_s
         self._near = near = [each for each, at_s in heard_s.items() if at_s >= since_s and each not in away]
-        seen = away, silent, book.copies_changed, missing
+        seen = away, silent, book.copies_changed
         is_news = self._is_unfinished or seen != self._seen or away != book.covered
         if is_news and near:
             logs = {
@@ -102,23 +99,21 @@ class Copies:
                 for peer in sorted(book.tallies)
             }
             is_releasing = self._release(book, outbox, logs, set(near) - silent, now_s)
-            self._add_copies(book, logs, away, silent, missing, near, now_s)
-            book.lodged = frozenset(peer for peer in missing if self._is_all_copied(book, peer))
+            self._add_copies(book, logs, away, silent, near)
             self._add_collected(book, away, near)
+            submitted = (each for each in chain(*logs.values()) if each.reading.key and not each.is_copy(self._own))
+            self._partners = {each.peer for each in submitted} - away
             self._seen, self._is_unfinished = seen, is_releasing
-        is_watching = self._keepers or self.partners or self._spared or self._is_unfinished
+        is_watching = self._keepers or self._partners or self._spared or self._is_unfinished
         idle_rounds = min(max(REVIEW_S / self._round_s, 4), LOOK_ROUNDS)
         self.due_s = now_s + (WATCH_ROUNDS if is_watching else idle_rounds) * self._round_s
-        for each in self.partners:
-            at_s, rounds = (
-                (self._asked_s[each], ANSWER_ROUNDS) if each in self._asked_s else (self._last_s(each), QUIET_ROUNDS)
-            )
-            if now_s < (turns_s := at_s + rounds * self._round_s) < self.due_s:
-                self.due_s = turns_s
         return away if is_news and near else None
 
     def _missing(self, book: Log, now_s: float) -> frozenset[int]:
-        """A time in which nobody was heard does not count. A scarce or jammed radio cannot pay for each outage."""
+        """A time in which nobody was heard does not count. A scarce or jammed radio cannot pay for each outage.
+
+        A submitted reading cannot be measured again, so its other end is missed sooner, and on any radio.
+        """
         since_s, self.looked_s = self.looked_s, now_s
         span_s = (now_s - since_s) * (self._heard_s >= min(since_s, now_s - SILENT_ROUNDS * self._round_s))
         self._unheard_s = {
@@ -126,18 +121,12 @@ class Copies:
             for peer, tally in book.tallies.items()
             if tally.size_bytes and self._senders.heard_s.get(peer, -math.inf) < since_s - self._round_s
         }
-        missing = (peer for peer, for_s in self._unheard_s.items() if for_s >= MISSING_ROUNDS * self._round_s)
-        return frozenset(filter(self.is_lost, missing) if self._means.is_scarce or self._load.jammed else missing)
-
-    def _last_s(self, partner: int) -> float:
-        return max(self._senders.heard_s.get(partner, -math.inf), self.partners[partner])
-
-    def to_ask(self, now_s: float) -> list[int]:
-        """Before `review`: the partners that have just fallen quiet. An answer costs less than copies."""
-        asked_s, quiet_s = self._asked_s, now_s - QUIET_ROUNDS * self._round_s
-        quiet = (each for each in self.partners if self._last_s(each) <= quiet_s)
-        self._asked_s = {each: asked_s.get(each, now_s) for each in quiet}
-        return sorted(self._asked_s.keys() - asked_s)
+        missing: Iterable[int] = (
+            peer for peer, for_s in self._unheard_s.items() if for_s >= MISSING_ROUNDS * self._round_s
+        )
+        missing = filter(self.is_lost, missing) if self._means.is_scarce or self._load.jammed else missing
+        silent = (peer for peer in self._partners if self._unheard_s.get(peer, 0.0) >= SILENT_ROUNDS * self._round_s)
+        return frozenset(chain(missing, silent))
 
     def late_by_s(self, now_s: float) -> float:
         """How much of the time for the copies that are made now has gone, if they are due since a silence."""
@@ -150,23 +139,19 @@ class Copies:
         rounds = min(max(REFILL_ROUNDS - self._means.last_tries_rounds - needed, SETTLE_ROUNDS[0]), SETTLE_ROUNDS[1])
         return self._listening_s + rounds * self._round_s
 
-    def _add_copies(
-        self, book: Log, logs: _Logs, away: Set[int], silent: Set[int], missing: Set[int], near: list[int], now_s: float
-    ) -> None:
+    def _add_copies(self, book: Log, logs: _Logs, away: Set[int], silent: Set[int], near: list[int]) -> None:
         own = self._own
         shared = {
             entry.reading
             for peer in logs.keys() - away
             for entry in logs[peer]
-            if entry[:2] not in book.surplus
-            and not (peer in silent and self._is_watched(entry))
-            and not (peer in missing and own in entry.reading[:2])
+            if entry[:2] not in book.surplus and not (peer in silent and self._is_watched(entry))
         }
         new = self._to_pass_on(book, logs, near)
         shared.update(entry.reading for entry in new)
         spared = set().union(*(self._spared.get(keeper, ()) for keeper in near))
         roomy, unkept = self._roomy(near), set()
-        for peer in sorted(logs.keys() & {*away, *silent, *missing}):
+        for peer in sorted(logs.keys() & {*away, *silent}):
             bare = [each.reading for each in logs[peer] if each.reading not in shared]
             shared.update(bare)
             for pair, readings in groupby(bare, key=lambda reading: sorted(reading[:2])):
@@ -181,15 +166,8 @@ class Copies:
             if book.version_of(entry) is None:
                 book.add(entry)
         book.unkept = frozenset(unkept)
-        watched = [each for each in chain(new, *logs.values()) if self._is_watched(each) and each.peer not in away]
-        self._keepers = {each.peer for each in watched if each.is_copy(own)}
-        self.partners = {each.peer: self.partners.get(each.peer, now_s) for each in watched if not each.is_copy(own)}
-        self._keepers.update(self._spared.keys() & set(near))
-
-    def _is_all_copied(self, book: Log, missing: int) -> bool:
-        """What may yet be refused gets no copy, and nor does what this stake only keeps for that peer."""
-        uncollected = (each for each in book.log(missing) if not each.collected)
-        return all(self._own in each.reading[:2] and not book.is_open(each) for each in uncollected)
+        keepers = {each.peer for each in chain(new, *logs.values()) if self._is_watched(each)}
+        self._keepers = (keepers - away) | (self._spared.keys() & set(near))
 
     def _add_collected(self, book: Log, away: Set[int], near: list[int]) -> None:
         """The folder that has them may be lost. They go at leisure, and count against no limit."""
@@ -205,7 +183,7 @@ class Copies:
 
     def _is_watched(self, entry: Entry) -> bool:
         """Whether it needs another copy as soon as its holder falls silent."""
-        return self._own in entry.reading[:2] and (bool(entry.reading.key) or entry.is_copy(self._own))
+        return self._own in entry.reading[:2] and entry.is_copy(self._own)
 
     def _roomy(self, near: list[int]) -> list[int]:
         return [each for each in near if each not in self._spared and self._senders.fill_of(each) < CLOSED]

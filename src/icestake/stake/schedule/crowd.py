@@ -27,7 +27,7 @@ def _stamp_in(data: bytes) -> bytes:
 
 
 class Crowd:
-    """A bystander is a stake that was refused as a peer and owes the ledger no answer or sign of life.
+    """A bystander is a stake that was refused as a peer and owes the ledger no answer, and that it does not overhear.
 
     Its frames are opened only if they name this stake, carry spares or show a new life or spacing. Every bystander is
     heard afresh when a place among the peers may be open, in each census of the air, and when the ledger looks.
@@ -64,7 +64,7 @@ class Crowd:
         if turn != self._turn or neighbours.turns(CENSUS_ROUNDS) or neighbours.vacancy(now_s):
             self._turn = turn
             lives.clear()
-        self.expect((*self._ledger.awaited, *self._ledger.senders.unheard, *self._ledger.copies.partners))
+        self.expect((*self._ledger.awaited, *self._ledger.senders.unheard, *self._ledger.overhearer.followed))
         kept = [
             frame
             for frame in frames

@@ -245,7 +245,7 @@ class Reporter:
         """The acknowledged readings that are neither in the office, nor in the news or these other parcels."""
         sent = [*under_way, *(each.parcel for each in self._news.values() if each.parcel[0] == READINGS)]
         done = {*self._safe, *(reading for parcel in sent for reading in parcels.unpack_readings(parcel))}
-        held = dict.fromkeys((*ledger.uncollected()[0], *sorted(lost)))
+        held = dict.fromkeys((*ledger.uncollected(overheard=False)[0], *sorted(lost)))
         return [each for each in held if each not in done and not ledger.is_unanswered(each)]
 
     def _send_readings(self, ledger: Ledger) -> None:
@@ -300,7 +300,8 @@ class Reporter:
                 self._take_answer(receipt)
         for parcel in released:
             with suppress(ValueError):
-                self._safe += filter(self._may_be_released, parcels.unpack_readings(parcel))
+                ledger.forget(readings := parcels.unpack_readings(parcel))
+                self._safe += filter(self._may_be_released, readings)
         if self._safe and self._rounds.number // MARK_ROUNDS > self._marked // MARK_ROUNDS:
             ledger.collected(b"".join(map(mark_of, self._safe)))  # if the disk fails, they are sent again
             self._safe = []
