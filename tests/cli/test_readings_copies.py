@@ -138,11 +138,11 @@ def test_a_copy_of_a_folder_that_lacks_disks_does_not_pass_for_whole(survey):
 
 
 @pytest.mark.parametrize(
-    ("wiped_s", "has_disks", "code"),
-    [(600, True, 0), (600, False, 1), (9000, True, 1), (0, True, 1)],
+    ("wiped_s", "has_disks"),
+    [(600, True), (600, False), (9000, True), (0, True)],
     ids=["it came", "the disks are not there", "it is yet to come", "it came before"],
 )
-def test_a_wipe_excuses_only_the_readings_that_it_can_have_taken(tmp_path, wiped_s, has_disks, code):
+def test_a_wipe_excuses_no_missing_reading(tmp_path, wiped_s, has_disks):
     survey = Survey(tmp_path, duration_s=10_000, fault=[fault("crash", wiped_s, 1, disk="empty")])
     runs = [survey.host(0, 0), survey.host(1), survey.host(2)]
     with RecordWriter(runs[0], "later") as writer:
@@ -151,7 +151,7 @@ def test_a_wipe_excuses_only_the_readings_that_it_can_have_taken(tmp_path, wiped
     if not has_disks:
         shutil.rmtree(runs[0] / "disks")
     result, _ = survey.readings(*runs)
-    assert result.exit_code == code and "1 acknowledged readings" in result.stderr
+    assert result.exit_code == 1 and "1 acknowledged readings" in result.stderr
 
 
 def test_a_missing_data_folder_is_named_and_an_earlier_list_survives(survey):

@@ -62,7 +62,7 @@ def test_no_reading_is_missing_with_the_ousted_hosts_folders(folders, tmp_path):
         result, listed = readings(present + given, tmp_path / "all.csv")
         assert result.exit_code == 0, result.output
         assert acknowledged(present) <= listed
-        assert acknowledged(ousted) <= {(name.removesuffix(f"@{range_m}"), range_m) for name, range_m in listed}
+        assert acknowledged(ousted) <= listed
 
 
 def test_readings_exits_1_without_the_ousted_hosts_folders(folders, tmp_path):

@@ -25,7 +25,7 @@ from icestake.storage.csv_file import write_csv
 from icestake.storage.holdings import held_table
 from icestake.storage.lists import as_list
 from icestake.world.scenario import load_scenario
-from tests.office.desk import ESTIMATE, READINGS, A, B, Desk, contents, parcel
+from tests.office.desk import ESTIMATE, READINGS, A, B, Desk, contents, parcel, values
 from tests.office.surveys import icestake, rows_of
 from tests.world import support
 
@@ -195,11 +195,17 @@ def test_a_list_that_is_cut_in_or_after_its_header_is_named_but_not_a_stakes_emp
 
 
 def test_another_value_from_a_gateway_is_kept_by_the_time_of_its_receipt_and_in_any_copy(desk):
-    desk.take(desk.listing("crew.csv", READINGS))
-    spool = desk.gateway("west", 0, 2e5, sent := parcel([READINGS[0]._replace(range_m=50.0)]))
+    desk.take(desk.listing("crew.csv", [*READINGS, tape := READINGS[0]._replace(key="tape")]))
+    spool = desk.gateway("west", 0, 2e5, sent := parcel([tape._replace(range_m=50.0)]))
     assert desk.take("west").exit_code == 1 and spool.new_receipts() == [code_of(sent)]
     desk.take("office", out="copy")
     assert [row["range_m"] for out in ("office", "copy") for row in desk.rows(out)["conflicts"]] == [50, 50]
+
+
+def test_two_measured_readings_of_one_second_are_both_kept(desk):
+    desk.take(desk.listing("crew.csv", READINGS))
+    desk.gateway("west", 0, 2e5, parcel([namesake := READINGS[0]._replace(range_m=50.0)]))
+    assert desk.take("west").exit_code == 0 and desk.held() == values([*READINGS, namesake])
 
 
 def test_another_offices_inspections_come_with_its_rows_and_no_withdrawn_one_returns(desk):

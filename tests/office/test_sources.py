@@ -169,13 +169,20 @@ def test_a_list_that_a_spreadsheet_saved_gives_its_rows_unless_it_changed_them(d
     assert "lacks some of the rows" in desk.take(path).output
 
 
-@pytest.mark.parametrize("change", [rounded(1), lambda row: [*row[:6], "2", *row[7:]]], ids=["range", "count"])
-def test_another_value_for_a_reading_is_reported_and_neither_counts_nor_replaces_it(desk, change):
+@pytest.mark.parametrize(
+    ("change", "said", "conflicts"),
+    [
+        (rounded(1), "has 4 rows that are cut short, damaged or edited", 0),  # they differ from their own ids
+        (lambda row: [*row[:6], "2", *row[7:]], "gives 4 readings otherwise", 4),
+    ],
+    ids=["range", "count"],
+)
+def test_another_value_for_a_reading_is_reported_and_neither_counts_nor_replaces_it(desk, change, said, conflicts):
     readings = [each._replace(count=3) for each in some(0, 8)[1::2]]
     path = desk.listing("crew.csv", readings)
     result = desk.take(path, saved := saved_again(path, change, 10))
-    assert result.exit_code == 1 and f"{saved} gives 4 readings otherwise" in result.output
-    assert desk.held() == values(readings) and len(rows_of(desk.root / "office", "conflicts")) == 4
+    assert result.exit_code == 1 and f"{saved} {said}" in result.output
+    assert desk.held() == values(readings) and len(rows_of(desk.root / "office", "conflicts")) == conflicts
     assert [(row["range_m"], row["count"]) for row in desk.rows()["acks"]] == [each[1:] for each in values(readings)]
 
 
@@ -223,9 +230,9 @@ def test_the_users_own_scenario_is_not_replaced_by_the_offices_copy(tmp_path):
     assert desk.take(desk.listing("crew.csv", []), out="..").exit_code == 2 and desk.path.read_bytes() == before
 
 
-def test_an_id_that_readings_has_given_its_range_is_no_second_reading(desk):
+def test_an_id_without_its_range_is_no_second_reading(desk):
     held = held_table([("s0", some(0, 1))], {})
-    renamed = held.set_column(1, "reading", pa.array([f"{held['reading'][0]}@40.0"]))
+    renamed = held.set_column(1, "reading", pa.array([held["reading"][0].as_py().removesuffix("@40.0")]))
     write_csv(as_list(pa.concat_tables([held, renamed]), desk.told[0].survey), desk.root / "all.csv")
     assert desk.take("all.csv").exit_code == 0 and desk.held() == values(some(0, 1))
 

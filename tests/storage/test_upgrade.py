@@ -1,5 +1,6 @@
 """A real stake's folder and a run's record, both written by release 0.8.0, open whole and go on."""
 
+import re
 import shutil
 from pathlib import Path
 
@@ -33,6 +34,7 @@ def test_a_real_stake_keeps_its_readings_and_goes_on(tmp_path, name):
     assert CliRunner().invoke(main, ["stake", str(path), "--readings", str(out)]).exit_code == 0
     head, *rows = (OLD / "stake" / "readings.csv").read_text().splitlines()
     unchecked = [line.rpartition(",")[0] for line in out.read_text().splitlines()]
+    unchecked = [re.sub(r"@[0-9.]+", "", line) for line in unchecked]  # an id now ends with the range
     assert unchecked == [f"{head},survey", *(f'{row},"{config.told.survey}"' for row in rows)]
     with own_disk(config) as disk:
         disk.commit(Changes(add=[Reading(stake.address, 7, 4600.0, 40.0)]))

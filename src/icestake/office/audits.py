@@ -12,15 +12,18 @@ from icestake.stake.ledger.disk import reading_id
 from icestake.stake.ports import DAY_S, Reading
 from icestake.stake.uplink.parcels import Audit
 from icestake.storage import parquet
+from icestake.storage.reading_ids import as_recorded
 
-_HELD = pa.schema([("a", pa.string()), ("b", pa.string()), ("t_s", pa.float64()), ("reading", pa.string())])
+_HELD = pa.schema(
+    [("a", pa.string()), ("b", pa.string()), ("t_s", pa.float64()), ("reading", pa.string()), ("range_m", pa.float64())]
+)
 
 
 def unmet(audits: Sequence[Audit], office: Path, unwritten: Iterable[Reading], ids: Mapping[int, str]) -> list[Audit]:
     """Those for which the office has too few readings. A part that cannot be read counts as empty."""
     takers = {ids[_taker(audit)] for audit in audits}
     rows = [
-        {"a": ids[each.a], "b": ids[each.b], "t_s": each.t_s, "reading": reading_id(each)}
+        {"a": ids[each.a], "b": ids[each.b], "t_s": each.t_s, "reading": reading_id(each), "range_m": each.range_m}
         for each in unwritten
         if ids[each.a] in takers
     ]
@@ -32,7 +35,7 @@ def unmet(audits: Sequence[Audit], office: Path, unwritten: Iterable[Reading], i
                 with noted_in([]), parquet.reading(path) as file:
                     part = file.read(_HELD.names, use_threads=False)
                     parts.append(part.filter(pc.field("a").isin(takers)).cast(_HELD))
-    held = pa.concat_tables(parts).group_by(_HELD.names, use_threads=False).aggregate([])
+    held = as_recorded(pa.concat_tables(parts)).group_by(_HELD.names, use_threads=False).aggregate([])
     by_taker = held.group_by("a", use_threads=False).aggregate([("b", "list"), ("t_s", "list")])
     places = {name: row for row, name in enumerate(by_taker["a"].to_pylist())}
 

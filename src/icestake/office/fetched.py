@@ -11,7 +11,7 @@ from typing import Any
 from icestake.errors import UserError
 from icestake.files import readable_bytes
 from icestake.office.belonging import Belonging
-from icestake.stake.ledger.disk import DERIVED_ID, reading_id
+from icestake.stake.ledger.disk import DERIVED_ID, reading_id, stem_of
 from icestake.stake.ports import Reading, address
 from icestake.storage.ack_log import stretches, without_notes
 from icestake.storage.fetched_disk import is_begun, read_fetched
@@ -21,7 +21,6 @@ from icestake.world.scenario import Scenario
 from icestake.world.settings import designation_of
 
 _ADDRESS = re.compile(r"[0-9a-f]{12}")
-_MEASURED = re.compile(rf"({DERIVED_ID.pattern})(@[0-9.e+-]+)?")  # see `name_apart`
 
 
 def surveys_of(marks: Iterable[bytes], name_now: str | None) -> list[str]:
@@ -72,7 +71,7 @@ def read_host_log(path: Path, scenario: Scenario, belonging: Belonging, problems
 
 
 def read_crew_list(path: Path, scenario: Scenario, belonging: Belonging, problems: list[str]) -> list[Reading]:
-    """A measured reading's id must agree with its ends and its time."""
+    """A measured reading's id must agree with its ends, its time and its range."""
     rows, unsound, is_whole = read_list(path)
     if rows and "survey" not in rows[0]:
         belonging.refuse_unmarked(path)
@@ -95,11 +94,12 @@ def read_crew_list(path: Path, scenario: Scenario, belonging: Belonging, problem
 
 
 def _reading(row: dict[str, Any], ids: Container[str]) -> Reading | None:
-    name, key = (measured[1], "") if (measured := _MEASURED.fullmatch(row["reading"])) else (row["reading"],) * 2
+    key = "" if DERIVED_ID.fullmatch(name := row["reading"]) else name
     t_s, count = row["t_s"], int(row["count"])
     ends, span_s = (_address_of(row["a"], ids), _address_of(row["b"], ids)), (t_s - row["first_s"], row["last_s"] - t_s)
     reading = Reading(*ends, t_s, row["range_m"], key, count, *span_s)
-    return reading if reading_id(reading) == name and min(span_s) >= 0 and 1 <= count == row["count"] else None
+    is_named = name in (reading_id(reading), stem_of(reading_id(reading)))
+    return reading if is_named and min(span_s) >= 0 and 1 <= count == row["count"] else None
 
 
 def _address_of(end: str, ids: Container[str]) -> int:

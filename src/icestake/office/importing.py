@@ -24,7 +24,7 @@ from icestake.office.intake import TABLES, Intake
 from icestake.office.sources import Kind, find_sources
 from icestake.office.tables import Tables, read_part, read_parts
 from icestake.record.office_parts import Count, as_text, flaws_of, parsed, read_counts, shortfalls
-from icestake.stake.ledger.disk import reading_id
+from icestake.stake.ledger.disk import reading_id, stem_of
 from icestake.stake.ports import Reading
 from icestake.stake.uplink.parcels import READINGS
 from icestake.world.run_folder import load_run_scenario, read_run
@@ -127,9 +127,9 @@ class _Import:
             for name, rows in self.intake.tables().items():
                 tables.add(name, rows)
         self.counts = tables.counts
-        differing = {(row["reading"], row["range_m"], row["count"], row["last_s"]) for row in tables.conflicts}
+        differing = {(stem_of(row["reading"]), row["range_m"], row["count"], row["last_s"]) for row in tables.conflicts}
         for path, readings in self._givers if differing else ():
-            given = {(reading_id(each), each.range_m, each.count, each.last_s) for each in readings}
+            given = {(stem_of(reading_id(each)), each.range_m, each.count, each.last_s) for each in readings}
             self._name_conflicts(path, [name for name, *_ in given & differing])
         with locked(self._out):
             if not self.intake.misdated <= (known := _misdated(self._out)):

@@ -18,6 +18,7 @@ from icestake.record.office_parts import ALARMS_PART, Count, footer, read_counts
 from icestake.stake.ledger.disk import DERIVED_ID
 from icestake.stake.ports import DAY_S
 from icestake.storage import parquet
+from icestake.storage.reading_ids import as_recorded
 
 _READING, _MOMENT = ["reading", "range_m"], ["t_s", "stake"]
 _KEYS = {"reported": [*_MOMENT, "about", "kind", "raised"], "acks": _READING, "collected": _READING}
@@ -43,11 +44,13 @@ class Tables:
             self._mend()
 
     def add(self, name: str, rows: pa.Table, keeps_namesakes: bool = False) -> None:
-        """`acks` is made of `collected`. In a run on hosts, two readings can have one id: see `name_apart`."""
+        """`acks` is made of `collected`. In a run on hosts, a key can name two readings."""
         if not len(rows) or name == "acks":
             return
         if name == "collected":
-            rows = rows if keeps_namesakes else self._without_conflicts(rows)
+            has_keys = not all(map(DERIVED_ID.fullmatch, rows["reading"].to_pylist()))  # any other id tells its day
+            rows = as_recorded(rows, held := self._held(name, None if has_keys else _days_of(rows["t_s"])), rows)
+            rows = rows if keeps_namesakes else self._without_conflicts(rows, held)
             self._merge(name, rows)
             name, rows = "acks", _acks(rows)
         if name == "estimates":
@@ -65,8 +68,8 @@ class Tables:
 
     def add_orphans(self, acks: pa.Table) -> None:
         """Those whose rows of `collected` are lost. They still bar ground, and show that readings are missing."""
-        held = self._held("acks", _days_of(acks["t_s"]))["reading"].combine_chunks()
-        self._merge("acks", acks.filter(pc.invert(pc.is_in(acks["reading"], held))))
+        acks = as_recorded(acks, held := self._held("acks", _days_of(acks["t_s"])), acks)
+        self._merge("acks", acks.filter(pc.invert(pc.is_in(acks["reading"], held["reading"].combine_chunks()))))
 
     def close(self) -> None:
         """A report or renewal may have come ahead of the report, or of the news, that it rests on."""
@@ -92,9 +95,7 @@ class Tables:
             self._merge("acks", _acks(rows))
         self._write_alarms()
 
-    def _without_conflicts(self, rows: pa.Table) -> pa.Table:
-        has_keys = not all(map(DERIVED_ID.fullmatch, rows["reading"].to_pylist()))  # any other id tells its day
-        held = self._held("collected", None if has_keys else _days_of(rows["t_s"]))
+    def _without_conflicts(self, rows: pa.Table, held: pa.Table) -> pa.Table:
         rows, conflicts = sift_readings(held.filter(pc.is_in(held["reading"], rows["reading"].combine_chunks())), rows)
         self._merge("conflicts", conflicts)
         self.conflicts += conflicts.to_pylist()

@@ -1,6 +1,5 @@
 """Every reading that a run's folders hold, with what could not be read, and whether a confirmed one may be missing."""
 
-import math
 from collections.abc import Sequence
 from functools import cache, partial
 from pathlib import Path
@@ -13,8 +12,7 @@ from icestake.errors import noted_in
 from icestake.files import STARTING_FILE
 from icestake.record.accounting import ACKS, traces_in, unaccounted
 from icestake.record.folders import refuse_other_runs
-from icestake.record.machines import current_folders
-from icestake.record.namesakes import keys_granted_twice, name_apart
+from icestake.record.namesakes import keys_granted_twice
 from icestake.record.offers import open_offers
 from icestake.record.office_moment import at_one_moment
 from icestake.record.reader import Record
@@ -23,6 +21,7 @@ from icestake.record.whole import open_record
 from icestake.storage.collected import read_collected
 from icestake.storage.copies import DISKS
 from icestake.storage.holdings import not_in, read_holdings
+from icestake.storage.reading_ids import as_recorded, bare_rows
 from icestake.storage.releases import Name, Span, load_releases
 from icestake.world.run_folder import RUN_FILE, load_run_scenario
 
@@ -61,6 +60,8 @@ def _gather(runs: Sequence[Path]) -> Gathered:
     collected = read_collected(runs, damage)
     logged = not_in(holdings.only_logged, collected)
     on_disks = pa.concat_tables([holdings.table, holdings.strangers])
+    bare = bare_rows(acks.sort_by("t_s")), bare_rows(collected)
+    acks, on_disks, collected, logged = (as_recorded(each, *bare) for each in (acks, on_disks, collected, logged))
 
     notes = [
         f"This cannot be read whole: {problem}" for problem in (*holdings.problems, *damage, *dict.fromkeys(in_record))
@@ -86,15 +87,6 @@ def _gather(runs: Sequence[Path]) -> Gathered:
         notes.append(f"{len(offers):,} submissions that only one end had, and nobody confirmed, are left out: {keys}.")
     for key in keys_granted_twice([on_disks, collected, logged]):
         notes.append(f"The key {key!r} names more than one reading, as when all machines that knew it were lost.")
-    (on_disks, collected, logged), renamed = name_apart(
-        [on_disks, collected, logged],
-        lambda: acks if in_record else Record(current_folders(runs, math.inf)).table("acks"),
-    )
-    if renamed:
-        notes.append(
-            f"{renamed:,} readings had the id of another, as when a replaced machine runs on. "
-            "Their ids now end with @ and their range."
-        )
     counts = len(holdings.stakes), len(scenario.stakes)
     return Gathered(on_disks, collected, logged, *counts, notes, doubts, scenario.designation)
 

@@ -6,17 +6,17 @@ from collections.abc import Sequence
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from icestake.stake.ledger.disk import DERIVED_ID
 from icestake.stake.ports import address
 from icestake.storage.copies import Copies
 from icestake.storage.holdings import not_in, read_dump
+from icestake.storage.reading_ids import is_measured
 from icestake.storage.salvage import named_owner
 from icestake.storage.sqlite import sound_entries
 
 
 def open_offers(on_disks: pa.Table, confirmed: Sequence[pa.Table], found: Sequence[Copies]) -> pa.Table:
     """The rows of submissions that no other stake or table has, and that each file which has them marks unconfirmed."""
-    submitted = on_disks.filter(pc.invert(pc.match_substring_regex(on_disks["reading"], f"^{DERIVED_ID.pattern}$")))
+    submitted = on_disks.filter(pc.invert(is_measured(on_disks["reading"])))
     is_askers = pc.field("stake") == pc.field("a")
     lone = submitted.filter(is_askers)
     for others in (submitted.filter(~is_askers), *confirmed):

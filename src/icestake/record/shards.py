@@ -1,4 +1,7 @@
-"""Deals a table that may not fit in memory into shards, so that all rows with the same key are in one."""
+"""Deals a table that may not fit in memory into shards, so that all rows with the same key are in one.
+
+A reading's id counts by its stem.
+"""
 
 from collections.abc import Iterable
 from contextlib import ExitStack
@@ -8,6 +11,7 @@ import numpy as np
 import pyarrow as pa
 
 from icestake.errors import UserError
+from icestake.storage.reading_ids import stems
 
 
 class Shards:
@@ -33,7 +37,7 @@ class Shards:
             options = pa.ipc.IpcWriteOptions(compression="zstd", use_threads=False)
             writers = [stack.enter_context(pa.ipc.new_stream(file, schema, options=options)) for file in files]
             for rows in filter(len, parts):
-                shards = _byte_sums(rows[key].combine_chunks()) % len(writers)
+                shards = _byte_sums(stems(rows[key]).combine_chunks()) % len(writers)
                 rows, sizes = rows.take(np.argsort(shards, kind="stable")), np.bincount(shards, minlength=len(writers))
                 for writer, start, size in zip(writers, np.cumsum(sizes) - sizes, sizes, strict=True):
                     writer.write_table(rows.slice(start, size))

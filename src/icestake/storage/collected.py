@@ -14,6 +14,7 @@ from icestake.errors import noted_in
 from icestake.files import listed, make_folder
 from icestake.storage import parquet
 from icestake.storage.holdings import HELD
+from icestake.storage.reading_ids import as_recorded
 
 FOLDER, OFFICE = "collected", "office"
 PART_ROWS = 200_000  # whoever collects writes a part once it has this many
@@ -48,5 +49,6 @@ def read_collected(runs: Sequence[Path], problems: list[str] | None = None) -> p
     A damaged part is refused, or else named in `problems`.
     """
     rows = pa.concat_tables([HELD.empty_table(), *collected_parts(runs, problems)])
+    rows = as_recorded(rows, rows)
     firsts = rows.append_column("row", pa.array(np.arange(len(rows)))).group_by(_SAME).aggregate([("row", "min")])
     return rows.take(firsts["row_min"]).sort_by([(name, "ascending") for name in ("stake", "t_s", "reading")])

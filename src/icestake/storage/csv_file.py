@@ -11,6 +11,7 @@ from pyarrow import csv
 
 from icestake.errors import UserError
 from icestake.files import replacing
+from icestake.storage.reading_ids import stems
 
 _READINGS = b"stake,reading,a,b,"
 _DEVICES = Path("/dev")
@@ -51,8 +52,9 @@ def count_lacking(path: Path, readings: pa.Table) -> int:
         earlier = csv.read_csv(path, parse_options=csv.ParseOptions(newlines_in_values=True), convert_options=only)
     except (OSError, pa.ArrowInvalid, pa.ArrowKeyError) as error:
         raise UserError(f"{path} cannot be read ({error}), so it is left; choose another name") from error
-    new = pa.table([_as_text(readings["reading"]), readings["range_m"]], list(types))
-    return pc.count_distinct(earlier.join(new, list(types), join_type="left anti")["reading"]).as_py()
+    old = pa.table([stems(earlier["reading"]), earlier["range_m"]], list(types))
+    new = pa.table([stems(_as_text(readings["reading"])), readings["range_m"]], list(types))
+    return len(old.join(new, list(types), join_type="left anti").group_by(list(types)).aggregate([]))
 
 
 def keep_earlier(path: Path) -> Path | None:

@@ -27,6 +27,7 @@ from icestake.storage.copies import MIRRORED, Copies, disk_folder, find_copies
 from icestake.storage.fetched_disk import offers_among
 from icestake.storage.lives import LoggedLife
 from icestake.storage.logs import Recorded, RecordedSpans, read_logs
+from icestake.storage.reading_ids import stems, with_range
 from icestake.storage.releases import Name
 from icestake.storage.salvage import named_owner, salvage
 from icestake.storage.sqlite import sound_entries
@@ -339,7 +340,7 @@ def _united(disks: pa.Table, names: Mapping[int, str]) -> tuple[pa.Table, np.nda
 def _sameness(rows: pa.Table) -> pa.Table:
     is_rising = pc.less_equal(rows["a"], rows["b"])
     ends = [pc.if_else(is_rising, rows[first], rows[second]) for first, second in ("ab", "ba")]
-    return pa.table([rows["reading"], *ends, pc.add(rows["range_m"], 0.0)], _SAME)  # minus zero is zero
+    return pa.table([stems(rows["reading"]), *ends, pc.add(rows["range_m"], 0.0)], _SAME)  # minus zero is zero
 
 
 def _disk_rows(disks: Sequence[Contents | Path]) -> pa.Table:
@@ -396,7 +397,8 @@ def _as_text(
     labels = pc.coalesce(pa.array(map(ids.get, ends.to_pylist()), pa.string()), hexes)
     a, b = (pc.index_in(rows.field(end), ends) for end in "ab")
     seconds = rows.field("t_s").cast(pa.int64()).cast(pa.string())
-    derived = pc.binary_join_element_wise("r", hexes.take(a), hexes.take(b), seconds, "-")
+    stem = pc.binary_join_element_wise("r", hexes.take(a), hexes.take(b), seconds, "-")
+    derived = with_range(stem, rows.field("range_m"))
     table = pa.table(
         {
             "stake": stakes.take(disk),

@@ -114,8 +114,8 @@ class MemoryDisk:
         ends, stamp = _name(reading)
         rows = self._links.setdefault(peer, {}).setdefault(ends, array("d"))
         rest = reading.count << _COUNT_AT | int(reading.lead_s) << _LEAD_AT | int(reading.lag_s) << _LAG_AT
-        at = _place(rows, stamp)
-        rows[at : at + _ROW * (at < len(rows) and rows[at] == stamp)] = array(
+        at, is_held = _find(rows, stamp, reading.range_m)
+        rows[at : at + _ROW * is_held] = array(
             "d", (stamp, reading.range_m, rest | _UNCONFIRMED * unconfirmed | _COLLECTED * collected)
         )
 
@@ -140,8 +140,8 @@ class MemoryDisk:
     def _row_of(self, entry: Entry) -> "tuple[array[float], int] | None":
         ends, stamp = _name(entry.reading)
         rows = self._links.get(entry.peer, {}).get(ends)
-        if rows and not entry.reading.key and (at := _place(rows, stamp)) < len(rows) and rows[at] == stamp:
-            return rows, at
+        if rows and not entry.reading.key and (found := _find(rows, stamp, entry.reading.range_m))[1]:
+            return rows, found[0]
         return None
 
 
@@ -149,6 +149,16 @@ def _name(reading: Reading) -> tuple[tuple[int, int], float]:
     """A measured reading's link, lower end first, and the stamp of its row."""
     a, b, t_s = reading[:3]
     return ((b, a), t_s + 0.5) if a > b else ((a, b), t_s)
+
+
+def _find(rows: "array[float]", stamp: float, range_m: float) -> tuple[int, bool]:
+    """Where such a row belongs, and whether it is there."""
+    at = _place(rows, stamp)
+    while at < len(rows) and rows[at] == stamp:
+        if rows[at + 1] == range_m:
+            return at, True
+        at += _ROW
+    return at, False
 
 
 def _place(rows: "array[float]", stamp: float) -> int:

@@ -26,6 +26,8 @@ from icestake.stake.ports import Reading, address
 from icestake.storage import jotting, twin, wal
 from icestake.storage.shadow import Shadow
 
+# Format 3 differs from 2 only in the key of `logs`, and keeps its `user_version`: on a real stake that was upgraded,
+# the first install opens the disk at every boot before it hands over, and it would refuse a higher one.
 FORMAT_VERSION = 2
 SUFFIX = ".sqlite"
 DAMAGED, REPLACED = ".damaged", ".replaced"  # end the names of files that were set aside
@@ -47,9 +49,10 @@ _LOG_BYTES = 288 << 10  # about the length at which that checkpoint makes the lo
 _READ_BYTES = 1 << 14
 _INDEX_BYTES = 1 << 15  # of `-shm`, for a log of up to 4,062 frames
 _TABLES = """
+DROP TABLE IF EXISTS logs;
 CREATE TABLE logs (
     peer INTEGER, t_s INTEGER, a INTEGER, b INTEGER, key TEXT, range_m REAL, count INTEGER, lead_s INTEGER,
-    lag_s INTEGER, unconfirmed INTEGER, collected INTEGER, crc INTEGER, PRIMARY KEY (peer, t_s, a, b, key)
+    lag_s INTEGER, unconfirmed INTEGER, collected INTEGER, crc INTEGER, PRIMARY KEY (peer, t_s, a, b, key, range_m)
 ) WITHOUT ROWID;
 CREATE INDEX keys ON logs (key) WHERE key != '';
 CREATE TABLE IF NOT EXISTS stake (evidence_s REAL, memo BLOB);
@@ -80,7 +83,8 @@ _COLUMNS = "peer, t_s, a, b, key, range_m, count, lead_s, lag_s, unconfirmed, co
 _COLUMNS_FORMAT_1 = "peer, t_s, a, key, range_m, crc, unconfirmed"
 _SELECT_FORMAT_1 = f"SELECT {_COLUMNS_FORMAT_1} FROM readings"
 _INSERT = f"REPLACE INTO logs VALUES ({', '.join('?' * 12)})"
-_ONE_ROW = "WHERE peer = ? AND t_s = ? AND a = ? AND b = ? AND key = ?"
+_ONE_ROW = "WHERE peer = ? AND t_s = ? AND a = ? AND b = ? AND key = ? AND range_m = ?"
+_HAS_RANGE_IN_KEY = "SELECT * FROM pragma_table_info('logs') WHERE name = 'range_m' AND pk"
 _CHECKED, _CHECKED_FORMAT_1 = struct.Struct("<QqQQdQQQBB"), struct.Struct("<QQdd")
 _ROW_ERRORS = (TypeError, ValueError, AttributeError, struct.error)
 _WRITE_CODES = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE, sqlite3.SQLITE_IOERR_FSYNC)
@@ -140,7 +144,7 @@ class SqliteDisk:
                 self._write_anew(self._connection.serialize())
 
     def log(self, peer: int, first_s: int = ALL_TIME_S[0], last_s: int = ALL_TIME_S[1]) -> list[Entry]:
-        return self._select("peer = ? AND t_s BETWEEN ? AND ? ORDER BY t_s, a, b, key", peer, first_s, last_s)
+        return self._select("peer = ? AND t_s BETWEEN ? AND ? ORDER BY t_s, a, b, key, range_m", peer, first_s, last_s)
 
     def find(self, key: str) -> Reading | None:
         entries = self._select("key = ? AND key != ''", key)
@@ -356,9 +360,10 @@ class SqliteDisk:
         connection.executescript(_SETTINGS)
         if version:
             check_integrity(connection, self._file)
-        rows = [_row(entry) for entry in _entries(connection, version, self._file) if version != FORMAT_VERSION]
+        is_current = version == FORMAT_VERSION and connection.execute(_HAS_RANGE_IN_KEY).fetchall()
+        rows = [_row(entry) for entry in _entries(connection, version, self._file) if not is_current]
         has_log = _write_log_again(self._file)
-        if version != FORMAT_VERSION:
+        if not is_current:
             connection.execute("BEGIN IMMEDIATE")
             _create(connection, rows)
         if has_log or rows:  # an earlier life may have died between a commit and its witness
@@ -620,14 +625,14 @@ def _lengthen_log(path: str) -> None:
         file.write(bytes(max(_LOG_BYTES - file.tell(), 0)))
 
 
-def _row_key(entry: Entry) -> tuple[int, int, int, int, str]:
+def _row_key(entry: Entry) -> tuple[int, int, int, int, str, float]:
     reading = entry.reading
-    return entry.peer, int(reading.t_s), reading.a, reading.b, reading.key
+    return entry.peer, int(reading.t_s), reading.a, reading.b, reading.key, reading.range_m
 
 
 def _row(entry: Entry) -> tuple:
     _, reading, unconfirmed, collected = entry
-    row = (*_row_key(entry), reading.range_m, reading.count, int(reading.lead_s), int(reading.lag_s))
+    row = (*_row_key(entry), reading.count, int(reading.lead_s), int(reading.lag_s))
     return *row, unconfirmed, collected, _crc(*row, unconfirmed, collected)
 
 

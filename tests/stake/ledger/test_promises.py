@@ -110,7 +110,7 @@ def test_an_acknowledgement_lost_in_a_crash_is_made_again_after_any_number_of_re
     assert [reading for _, _, reading in net.acks[acks:]] == [lost]
 
 
-def test_a_reading_whose_name_the_other_end_holds_with_another_value_gives_way():
+def test_a_reading_of_a_second_for_which_the_other_end_holds_another_value_is_kept_beside_it():
     """A stake whose clock ran ahead comes to the same second again, on an empty disk."""
     net = Net(PAIR, loss=0)
     asker, peer = net.nodes
@@ -118,7 +118,10 @@ def test_a_reading_whose_name_the_other_end_holds_with_another_value_gives_way()
     peer.disk.commit(Changes(add=[first := Reading(asker.address, peer.address, net.t_s, 50.0)]))
     asker.ledger.measured(peer.address, net.t_s, 51.0)
     net.run(20)
-    assert asker.held() == peer.held() == [first] and net.used == {first}
+    assert first in peer.held() and asker.held() == [second := first._replace(range_m=51.0)]
+    net.restart(asker)
+    net.run(20)
+    assert asker.held() == peer.held() == [first, second] and net.used == {first, second}
 
 
 def test_a_key_is_taken_only_if_a_message_holds_its_second_copy():

@@ -12,8 +12,8 @@ import pyarrow.compute as pc
 from icestake.field.kept import NOTHING_KEPT, Kept
 from icestake.field.links.histories import Batch, Histories, collate, sort_batch
 from icestake.record.reader import Record
-from icestake.stake.ledger.disk import DERIVED_ID
 from icestake.stake.ports import DAY_S
+from icestake.storage.reading_ids import as_recorded, is_measured, stems
 
 _TIME_IN_ID = len("r-aaaaaaaaaaaa-bbbbbbbbbbbb-")
 _SPAN_DAYS = 10  # are kept together once they are over, and singly until then
@@ -57,7 +57,7 @@ def read_histories(record: Record, held: pa.Table | None = None, kept: Kept = NO
 def acknowledged(record: Record, until_s: float) -> pa.Table:
     """Each reading that was acknowledged by then, once and unchanged, by link and time. A history has only some."""
     acks, same = record.table("acks").filter(pc.field("t_s") <= until_s), ["a", "b", "reading", "range_m", "count"]
-    acks = acks.group_by(same, use_threads=False).aggregate([("t_s", "min")])
+    acks = as_recorded(acks, acks).group_by(same, use_threads=False).aggregate([("t_s", "min")])
     t_s = np.fmin(_times_taken(acks["reading"]), acks["t_s_min"].to_numpy())
     a, b = (record.places(acks[end]) for end in "ab")
     readings = acks.append_column("t_s", pa.array(t_s)).select(["a", "b", "t_s", "range_m", "count", "reading"])
@@ -79,7 +79,9 @@ def _parse(record: Record, acks: pa.Table) -> _Parsed:
 def _with_held(record: Record, held: pa.Table | None) -> Iterator[pa.Table]:
     for acks in record.batches("acks"):
         if held is not None:
-            held = held.filter(pc.invert(pc.is_in(held["reading"], acks["reading"].combine_chunks())))
+            held = held.filter(
+                pc.invert(pc.is_in(as_recorded(held, acks)["reading"], acks["reading"].combine_chunks()))
+            )
         yield acks
     if held is not None:
         is_known = [pc.is_in(held[end], pa.array(record.names, pa.string())).to_numpy() for end in "ab"]
@@ -88,6 +90,6 @@ def _with_held(record: Record, held: pa.Table | None) -> Iterator[pa.Table]:
 
 
 def _times_taken(ids: pa.ChunkedArray) -> np.ndarray:
-    """An acknowledgement may come days late, but a radio reading's id ends with its mean time. NaN for others."""
-    by_radio = pc.match_substring_regex(ids, f"^{DERIVED_ID.pattern}$")
-    return pc.if_else(by_radio, pc.utf8_slice_codeunits(ids, _TIME_IN_ID), None).cast(pa.float64()).to_numpy()
+    """An acknowledgement may come days late, but a radio reading's id has its mean time. NaN for others."""
+    times = pc.utf8_slice_codeunits(stems(ids), _TIME_IN_ID)
+    return pc.if_else(is_measured(ids), times, None).cast(pa.float64()).to_numpy()

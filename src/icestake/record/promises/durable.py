@@ -31,6 +31,7 @@ from icestake.record.tables import SCHEMAS
 from icestake.record.verdict import Verdict
 from icestake.storage.collected import collected_parts
 from icestake.storage.holdings import HELD, Holdings, holdings_in_parts
+from icestake.storage.reading_ids import as_recorded, bare_rows
 from icestake.world.ragged import spread
 
 SHARD_ACKS = 200_000  # readings that are judged at a time; with all their copies they take about 1 GB
@@ -125,7 +126,7 @@ def _check_shard(run: Run, attendance: Attendance, evidence: _Evidence, shard: i
     check_normal_points(run, by_asker, verdict)
     check_in_use(run, evidence.used[shard], table, reach, attendance, verdict)
     if evidence.unseen is not None:
-        disks, collected = evidence.disks[shard], evidence.collected[shard]
+        disks, collected = (as_recorded(each[shard], table) for each in (evidence.disks, evidence.collected))
         acked, on_disks, in_collected = _numbered([table, disks, collected])
         _check_once(run, disks, on_disks, verdict)
         at_both_ends = np.flatnonzero(np.bincount(on_disks) > 1)
@@ -140,6 +141,9 @@ def _check_shard(run: Run, attendance: Attendance, evidence: _Evidence, shard: i
 
 def _distinct(acks: pa.Table) -> pa.Table:
     """Each reading with its first acknowledgement."""
+    if len(bare := bare_rows(acks)):  # it may have been acknowledged again after an upgrade
+        has_range = pc.match_substring(acks["reading"], "@")
+        acks = pa.concat_tables([acks.filter(pc.invert(has_range)), as_recorded(acks.filter(has_range), bare)])
     picks = [("stake", "first"), *((name, "min") for name in ("t_s", "count", "first_s", "last_s"))]
     repeats = acks.sort_by("t_s").group_by(["reading", "a", "b", "range_m"], use_threads=False)
     return repeats.aggregate(picks).rename_columns({f"{name}_{how}": name for name, how in picks})

@@ -10,15 +10,15 @@ from icestake.record.promises.reach import Reach
 from icestake.record.run import Run
 from icestake.record.verdict import Verdict
 from icestake.stake.clock.logbook import MOST_CLOCK_ERROR_S
-from icestake.stake.ledger.disk import DERIVED_ID
 from icestake.stake.ports import DAY_S
+from icestake.storage import reading_ids
 
 ACK_ROUNDS = 30
 
 
 def is_measured(ids: pa.ChunkedArray) -> np.ndarray:
     """False for the keys of submitted readings."""
-    return pc.match_substring_regex(ids, f"^(?:{DERIVED_ID.pattern})$").to_numpy()
+    return reading_ids.is_measured(ids).to_numpy()
 
 
 def has_false_clock(run: Run, askers: np.ndarray, t_s: np.ndarray) -> np.ndarray:
@@ -148,7 +148,7 @@ def check_in_use(
     used = used.group_by(["reading", "stake", "b"], use_threads=False).aggregate([("t_s", "min")])
     if not len(used):
         return
-    place = pc.index_in(used["reading"], acks["reading"].combine_chunks())
+    place = pc.index_in(reading_ids.stems(used["reading"]), reading_ids.stems(acks["reading"]).combine_chunks())
     used_s, until_s = used["t_s_min"].to_numpy(), acks["t_s"].take(place).fill_null(np.inf).to_numpy()
     links = np.array([run.rows_of(used["stake"]), run.rows_of(used["b"])])
     for incident in run.incidents:

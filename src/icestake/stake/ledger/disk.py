@@ -11,12 +11,20 @@ from typing import NamedTuple, Protocol
 from icestake.stake.ports import Reading
 
 ALL_TIME_S = (-(2**40), 2**40)
-DERIVED_ID = re.compile(r"r-[0-9a-f]{12}-[0-9a-f]{12}--?[0-9]+")
+DERIVED_ID = re.compile(r"(r-[0-9a-f]{12}-[0-9a-f]{12}-(-?[0-9]+))(?:@[0-9.e+-]+)?")  # the stem, and the time in it
 
 
 def reading_id(reading: Reading) -> str:
-    """A reading's id in the record: its key if it was submitted, else made of its two ends and its time."""
-    return reading.key or f"r-{reading.a:012x}-{reading.b:012x}-{int(reading.t_s)}"
+    """A reading's id in the record: its key if it was submitted, else made of its two ends, its time and its range.
+
+    A stake that has lost its disk may live through a second again, if its time was wrong in either life.
+    """
+    return reading.key or f"r-{reading.a:012x}-{reading.b:012x}-{int(reading.t_s)}@{float(reading.range_m)!r}"
+
+
+def stem_of(name: str) -> str:
+    """An id without the range, which releases up to 0.10.0 left out."""
+    return measured[1] if (measured := DERIVED_ID.fullmatch(name)) else name
 
 
 def peer_of(reading: Reading, own_address: int) -> int:
@@ -50,8 +58,8 @@ class Entry(NamedTuple):
         return self.reading[:2] == (own_address, self.peer)
 
 
-def log_order(reading: Reading) -> tuple[float, int, int, str]:
-    return reading.t_s, reading.a, reading.b, reading.key
+def log_order(reading: Reading) -> tuple[float, int, int, str, float]:
+    return reading.t_s, reading.a, reading.b, reading.key, reading.range_m
 
 
 def each_once(entries: Iterable[Entry], own_address: int) -> list[Reading]:

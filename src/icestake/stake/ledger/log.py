@@ -245,7 +245,7 @@ class Log:
     def _name(self, entry: Entry) -> str | tuple:
         """Two entries of one name cannot both be held."""
         reading = entry.reading
-        return reading.key if reading.key and not entry.is_copy(self._own) else (entry.peer, *reading[:3], reading.key)
+        return reading.key if reading.key and not entry.is_copy(self._own) else (entry.peer, *reading[:4], reading.key)
 
     def _count(self, peer: int, entries: list[Entry]) -> None:
         """Packs the log as a refill would."""

@@ -26,7 +26,7 @@ from icestake.record.accounting import recorded_lives
 from icestake.record.reader import Record
 from icestake.record.torn import torn_lists
 from icestake.record.writer import SAME_ROWS, RecordWriter, name_of
-from icestake.stake.ledger.disk import DERIVED_ID, reading_id
+from icestake.stake.ledger.disk import DERIVED_ID, reading_id, stem_of
 from icestake.stake.ports import Reading
 from icestake.storage.ack_log import Ack
 from icestake.storage.copies import LOGS
@@ -268,8 +268,9 @@ class Acknowledgements:
 
     def _recall_measured(self, batches: Iterable[pa.Table], since_s: float) -> None:
         for rows in batches:
-            recent = rows.filter(pc.greater_equal(rows["t_s"], since_s))
-            self._recent.update(hash((name, meant)) for _, name, meant in _meanings(recent))
+            is_bare = pc.invert(pc.match_substring(rows["reading"], "@"))  # a repeat would have another id today
+            recent = rows.filter(pc.or_(pc.greater_equal(rows["t_s"], since_s), is_bare))
+            self._recent.update(hash((stem_of(name), meant)) for _, name, meant in _meanings(recent))
 
     def _save_released(self) -> None:
         self._saved_s = time.monotonic()
@@ -368,7 +369,7 @@ class Acknowledgements:
         self._stakes.add(acks)
 
     def _hash(self, reading: Reading) -> int:
-        return hash((reading_id(reading), self._meaning(reading)))
+        return hash((stem_of(reading_id(reading)), self._meaning(reading)))
 
     def _meaning(self, reading: Reading) -> Meaning:
         return meaning(name_of(reading.a, self._share.ids), name_of(reading.b, self._share.ids), reading.range_m)

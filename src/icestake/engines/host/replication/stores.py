@@ -110,10 +110,10 @@ def _ack(
 ) -> Ack:
     """A record of 0.6.0 has no first and last times."""
     ends = _address(a), _address(b)
-    if not DERIVED_ID.fullmatch(name):
+    if not (measured := DERIVED_ID.fullmatch(name)):
         reading = Reading(*ends, float(round(t_s)) if math.isnan(last_s) else last_s, range_m, name)
     else:
-        read_s = float(name.split("-", 3)[3])
+        read_s = float(measured[2])
         span = (0.0, 0.0) if math.isnan(last_s) else (read_s - first_s, last_s - read_s)
         reading = Reading(*ends, read_s, range_m, "", count, *span)
     return Ack(t_s, _address(stake), reading)
