@@ -8,6 +8,7 @@ from hypothesis import strategies as st
 from icestake.stake.hazard_map.budget import MapBudget
 from icestake.stake.ports import RadioSheet
 from icestake.stake.radio.budget import Budget, Supply
+from icestake.stake.radio.shares import SHARES, Service
 
 
 def worst_hour(times_s, counts):
@@ -169,7 +170,8 @@ def test_a_young_mesh_leaves_the_map_only_its_urgent_frames_and_what_the_bucket_
     budget = Budget(RadioSheet(), 60.0, 7200.0)
     map_budget, budget.is_busy = MapBudget(budget, 40), True
     available = budget.refill(7380.0)
-    assert available > budget.depth / 2 and not budget.aside and map_budget.spare_bytes() == (available, 0)
+    unclaimed = available - int(SHARES[Service.SURVEY].bucket * budget.depth)
+    assert available > budget.depth / 2 and not budget.aside and map_budget.spare_bytes() == (unclaimed, 0)
     assert budget.refill(9000.0) == budget.depth and 0 < map_budget.spare_bytes()[1] < budget.depth / 4
 
 
@@ -177,7 +179,8 @@ def test_a_young_mesh_keeps_the_bytes_of_one_alert_from_the_survey_and_from_tile
     budget = Budget(RadioSheet(), 60.0, 7200.0)
     map_budget, budget.is_busy = MapBudget(budget, 26), True
     map_budget.reserve(True)
-    budget.spend(budget.refill(7212.0))
+    for now_s in 7212.0, 7236.0:
+        budget.spend(budget.refill(now_s))
     assert map_budget.alarm_bytes == 26 and map_budget.spare_bytes() == (0, 0)
     map_budget.spend(26)
     assert map_budget.alarm_bytes == 0

@@ -1,7 +1,11 @@
-"""What the map may spend: the little that the budget sets aside for it, and what the survey leaves over."""
+"""What the map may spend: the little that the budget sets aside for it, and what the survey leaves over.
+
+Only a recant may go beyond the map's limit in `radio.shares`.
+"""
 
 from icestake.stake.radio.bucket import LONGEST_MESSAGE_BYTES
 from icestake.stake.radio.budget import Budget, Supply
+from icestake.stake.radio.shares import Service
 
 ASIDE_SHARE = 0.25  # of the bucket
 KEPT_SHARE = 0.3  # of the bucket, left to the survey unless the map has something urgent
@@ -24,7 +28,7 @@ class MapBudget:
 
     def reserve(self, is_mapped: bool) -> None:
         """Once there may be a map, one recant or alert can be paid for in every wake."""
-        self._is_mapped = is_mapped
+        self._is_mapped, self._budget.recant_aside = is_mapped, self._word_bytes * is_mapped
         self._budget.least_aside = self._reserved = self._word_bytes * is_mapped + self._pulse_bytes
 
     def hold(self, count: int) -> None:
@@ -56,16 +60,21 @@ class MapBudget:
 
     @property
     def alarm_bytes(self) -> int:
-        """For a recant or an alert."""
-        return self.spare_bytes()[0] + min(self._budget.aside, self._reserved) * (not self._budget.is_needed)
+        """For an alert or a pulse."""
+        return min(self.recant_bytes(False), self._budget.limit(Service.MAP))
 
-    @property
-    def recant_bytes(self) -> int:
-        """For a stake that takes back a word of this life. Readings at risk give way to that on any radio."""
-        return max(self.alarm_bytes, min(self._budget.available, self._needy))
+    def recant_bytes(self, has_vouched: bool) -> int:
+        """If the stake takes back a word of this life, readings at risk give way to that on any radio."""
+        usual = self._spare_bytes()[0] + min(self._budget.aside, self._reserved) * (not self._budget.is_needed)
+        return max(usual, min(self._budget.available, self._needy) * has_vouched)
 
     def spare_bytes(self) -> tuple[int, int]:
-        """For what is urgent, and for the rest."""
+        """For what is urgent, and for the rest. Neither takes the bytes of the next alert or pulse."""
+        (urgent, usual), most = self._spare_bytes(), self._budget.limit(Service.MAP)
+        most = max(most - min(self._budget.aside, self._reserved), 0)
+        return min(urgent, most), min(usual, most)
+
+    def _spare_bytes(self) -> tuple[int, int]:
         if self._budget.is_needed:  # enough to take a stake that has restarted off the map
             return min(self._budget.available, self._needy) * (self._budget.supply is Supply.AMPLE), 0
         self._needy = NEEDY_BYTES
@@ -80,9 +89,9 @@ class MapBudget:
         most = max(self._budget.aside - self._reserved, 0) if self._budget.is_overdue else urgent
         return min(urgent, most), min(usual, most)
 
-    def spend(self, count: int) -> None:
+    def spend(self, count: int, service: Service = Service.MAP) -> None:
         budget = self._budget
         if (short := count if budget.is_overdue else count + self._kept - budget.available) > 0:
             budget.release(max(min(short, count, budget.aside - self._reserved), count - budget.available, 0))
-        budget.spend(count)
+        budget.spend(count, service)
         self._needy = max(self._needy - count, 0) if budget.is_needed else NEEDY_BYTES

@@ -12,8 +12,9 @@ from icestake.stake.hazard_map.frames import (
 )
 from icestake.stake.model import Model
 from icestake.stake.radio.budget import Budget
+from icestake.stake.radio.shares import Service
 
-_ALARMS = RECANT, ALERT, RUMOUR, PULSE
+_ALARMS = ALERT, RUMOUR, PULSE
 
 
 class Sender:
@@ -29,8 +30,8 @@ class Sender:
 
     def send(self, kind: int, edition: int, body: bytes) -> bool:
         """Unless there are too few bytes for a frame of that kind."""
-        if kind == RECANT and self.has_vouched:
-            room = self.budget.recant_bytes
+        if kind == RECANT:
+            room = self.budget.recant_bytes(self.has_vouched)
         else:
             room = self.budget.alarm_bytes if kind in _ALARMS else self.budget.spare_bytes()[0]
         if fits := self.frame_cost + len(body) <= room:
@@ -40,7 +41,7 @@ class Sender:
 
     def send_fitted(self, kind: int, edition: int, body: bytes) -> None:
         """A body that was cut to the bytes there are."""
-        self.budget.spend(self.frame_cost + len(body))
+        self.budget.spend(self.frame_cost + len(body), Service.SURVEY if kind == RECANT else Service.MAP)
         self._out.append(self.editions.seal(kind, edition, body))
 
     def take(self) -> list[bytes]:

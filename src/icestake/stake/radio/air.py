@@ -19,7 +19,7 @@ class Air:
     def __init__(self, own_address: int, bandwidth_bps: float) -> None:
         self._is_hub = False
         self._refillers = 0
-        self._own, self._bytes_per_s = own_address, LOAD * bandwidth_bps / 8
+        self._own, self._bytes_per_s = own_address, bandwidth_bps / 8
         self._heard: set[int] = set()
         self._heard_lately: set[int] = set()
         self._lower = self._round = 0
@@ -40,11 +40,12 @@ class Air:
             if sender in self._heard:
                 self._heard_lately.add(sender)
 
-    def share_bytes_per_s(self, wanted_bytes_per_s: float) -> float:
-        """What this stake may send, when every stake would like to send this much."""
+    def share_bytes_per_s(self, wanted_bytes_per_s: float, load: float = LOAD) -> float:
+        """What this stake may send, when every stake would like to send this much, and all may make that `load`."""
+        bytes_per_s = load * self._bytes_per_s
         backbone = min(len(self._heard) + 1, self._refillers or BACKBONE)
         listeners = len(self._heard) + 1 - backbone
-        loud = min(wanted_bytes_per_s, self._bytes_per_s / (backbone + LISTENER_WEIGHT * listeners))
+        loud = min(wanted_bytes_per_s, bytes_per_s / (backbone + LISTENER_WEIGHT * listeners))
         if self._lower < BACKBONE or self._is_hub or self._refillers:
             return loud
-        return min(loud, (self._bytes_per_s - backbone * loud) / listeners)
+        return min(loud, (bytes_per_s - backbone * loud) / listeners)

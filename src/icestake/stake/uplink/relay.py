@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from icestake.stake.model import Model
 from icestake.stake.ports import Pattern
 from icestake.stake.radio.budget import Budget
+from icestake.stake.radio.shares import Service
 from icestake.stake.radio.wire import SECTION_BYTES
 from icestake.stake.uplink import frames, renewals
 from icestake.stake.uplink.frames import ACKS, BULK, HURRY, PROMPT, RANKS, RECEIPT_BYTES, RELEASE, URGENT, Header
@@ -142,14 +143,16 @@ class Relay:
     def reserve(self) -> None:
         """Keeps the bytes of an urgent frame from the survey until `speak`. A busy mesh would take every one."""
         budget, urgent = self._budget, self._ahead(self._due())
+        if self.gradient.height:
+            budget.shares.enrol(Service.UPLINK)
         if self.gradient.height and (urgent or self._is_ack_urgent) and not budget.is_needed:
             wanted = min(_size([*urgent, (ACKS, b"".join(self._acks))]), self.parcel_bytes + SECTION_BYTES)
-            self._reserved = max(min(self._frame_cost + wanted, int(self._allowance), budget.available), 0)
-            budget.spend(self._reserved)
+            self._reserved = max(min(self._frame_cost + wanted, int(self._allowance), self._most_bytes), 0)
+            budget.spend(self._reserved, Service.UPLINK)
 
     def speak(self) -> list[bytes]:
         """The frames to send, which are paid for."""
-        self._budget.refund(self._reserved)
+        self._budget.refund(self._reserved, Service.UPLINK)
         self._reserved, self._is_loaded = 0, self._is_loaded and self._round < self._gathered
         for parcel in self.queue if self.queue and self.gradient.is_sink else ():  # its uplink is back
             self.queue.remove(parcel)
@@ -159,10 +162,14 @@ class Relay:
         while self.gradient.height and not is_idle and (frame := self._next_frame(is_first=not sent)):
             cost = len(frame) + self._frame_cost - frames.FRAMING_BYTES
             self._allowance -= max(cost - max(self._spare_bytes(), 0), 0)
-            self._budget.spend(cost)
+            self._budget.spend(cost, Service.UPLINK)
             sent.append(frame)
         self._is_stuck = not (sent or is_idle) and self._round >= self._gathered
         return sent
+
+    @property
+    def _most_bytes(self) -> int:
+        return min(self._budget.available, self._budget.limit(Service.UPLINK))
 
     @property
     def _load(self) -> int:
@@ -190,6 +197,7 @@ class Relay:
         budget, spare = self._budget, self._spare_bytes()
         at_risk_bytes = int(AT_RISK_SHARE * budget.depth) * budget.is_needed
         urgent = max(min(max(spare, 0) + int(self._allowance), budget.available - at_risk_bytes), spare)
+        urgent = min(urgent, self._most_bytes)
         return min(urgent - self._frame_cost, self._room), min(spare - self._frame_cost, self._room)
 
     def _spare_bytes(self, calm_share: float = CALM_SHARE) -> int:
@@ -198,7 +206,7 @@ class Relay:
             return 0
         share = BUSY_SHARE if budget.is_busy or budget.is_needed else calm_share
         most_kept = max(int(budget.depth) - budget.aside - self._frame_cost - SECTION_BYTES - self.parcel_bytes, 0)
-        return budget.available - min(int(share * budget.depth), most_kept)
+        return min(budget.available - min(int(share * budget.depth), most_kept), self._most_bytes)
 
     def _next_frame(self, is_first: bool) -> bytes | None:
         urgent_room, room = self._rooms()
