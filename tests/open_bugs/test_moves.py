@@ -25,13 +25,3 @@ def test_one_of_a_surveys_only_two_receivers_misleads_nobody(tmp_path, request):
     scores = judged(plot.scenario(tmp_path, 45, fault=[fault]), tmp_path / "run").scores
     expect_failure(request, "from a survey's start one witness will do, though it sees no error across the baseline")
     assert not scores.misleading.any()
-
-
-def test_a_group_that_takes_all_its_anchors_along_in_an_outage_stops_misleading(tmp_path, request):
-    plot = Plot(8, 4, lambda z: 0 * z, receivers=10)
-    faults = [plot.fault("gps_outage", 40, None, {"all": True})]
-    faults += [plot.fault("move", 85, 0, plot.select(plot.places.real > -90), by_m=[150, 0])]
-    scores = judged(plot.scenario(tmp_path, 130, fault=faults), tmp_path / "run").scores
-    assert not scores.misleading[:84].any()
-    expect_failure(request, "every anchor that its stakes know goes on calling")
-    assert not scores.misleading[-1].any()

@@ -209,8 +209,6 @@ class Incarnation:
             self._severed.review()
         if self._gear.state == AWAKE:
             self._reception.read(now_s)
-        if fixes:
-            self._isolation.roll_call.note_fix(now_s)
         if fixes or anchors.station.fitted:
             anchors.take_fixes(fixes, now_s)
             self._framer.has_gps = True
@@ -385,8 +383,9 @@ class Incarnation:
             self._censor.tie_point()
         self._reception.repeat(self._outbox)
         self._censor.offer()
-        is_doubted = self.displacement.is_refuted() or self.displacement.is_warned
-        if is_doubted := self._isolation.may_be_adrift(now_s) or is_doubted:
+        if is_adrift := self._isolation.may_be_adrift(now_s):
+            self.displacement.note_adrift()
+        if is_doubted := self.displacement.is_refuted() or self.displacement.is_warned or is_adrift:
             self._publisher.forget()
         if self._isolation.wants_ranges:
             self._ranger.stir(now_s)
@@ -399,8 +398,7 @@ class Incarnation:
         estimate = self._publisher.publish(now_s, self._heard and not (reborn or is_doubted))
         self.anchors.station.tilted_m = self._publisher.tilt_m
         believed = estimate._replace(region=withheld) if (withheld := self._publisher.withheld) else estimate
-        if (notice := self.displacement.compare_place(now_s, believed, self.anchors.own_fix)) and not unheard:
-            payloads += self._speaker.aside(wire.MOVED, notice)
+        self.displacement.compare_place(now_s, believed, self.anchors.own_fix)
         if neighbours.every(SAVE_ROUNDS, self._address) and self._heard:
             self._save()
         if self._publisher.evidence_s < (self.ledger.evidence_s or 0.0):  # or a restart would make its age fall

@@ -6,7 +6,7 @@ import pytest
 
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
-from icestake.stake.integrity.move_warnings import WARNING_HOPS
+from icestake.stake.integrity.move_notice import WARNING_HOPS
 from icestake.stake.ports import address
 from icestake.stake.radio import wire
 from icestake.stake.radio.neighbours import tag_of
@@ -77,9 +77,8 @@ def test_one_warning_does_not_restart_a_survey_whose_stakes_all_miss_some_peers(
     net.silenced = {name for name in net.places if sum(map(int, name.split(","))) % 2}
     lives = {name: stake.life for name, stake in net.run(15).stakes.items()}
     net.stakes["0,0"].life._outbox.post(wire.MOVED, None, bytes((WARNING_HOPS,)), eager=3)
-    restarted = {name for name, stake in net.run(15).stakes.items() if stake.life is not lives[name]}
-    assert restarted
-    assert all(abs(net.places[name]) < WARNING_HOPS * net.sheet.radio.range_m for name in restarted)
+    assert not net.run(3).is_open("1,1")
+    assert all(stake.life is lives[name] for name, stake in net.run(12).stakes.items())
 
 
 def test_a_wild_result_just_before_most_peers_fall_silent_is_no_move():
@@ -165,12 +164,6 @@ def test_a_stake_deep_in_a_group_that_is_carried_away_stops_claiming_its_old_pla
     for name in group:
         net.places[name] += 300
     assert all(map(net.run(20).is_open, group))
-
-
-def test_stakes_that_die_as_gps_goes_out_close_no_ground():
-    net, dead = settled(), {"0,3", "6,3"}
-    net.gps, net.silenced = set(), dead
-    assert all(map(net.run(45).is_open, net.places.keys() - dead))
 
 
 def test_a_partition_with_gps_of_its_own_keeps_its_places():

@@ -7,60 +7,11 @@ from icestake.stake.bp.mode import NOW
 from icestake.stake.checkpoint import load_checkpoint
 from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.integrity.move_alarm import MoveAlarm
-from icestake.stake.integrity.shifts import Shift
 from icestake.stake.ports import Ellipse, Estimate
 from tests.stake.net import MODEL, ROUND_S, Net, grid
 
 NOWHERE = Estimate(0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, (Ellipse(0.0, 0.0, 2000.0, 2000.0, 0.0),))
 HOME = Gaussian(0j, 0.5, 0j)
-
-
-def told(alarm, accounts, radio_m=0.0):
-    for address, (shift, _) in enumerate(accounts):
-        alarm.hear_shift(address, shift)
-    alarm.weigh_accounts(60.0, None, lambda address: accounts[address][1], radio_m)
-    return alarm
-
-
-@pytest.mark.parametrize(
-    ("by", "range_m", "is_named"),
-    [(30 + 0j, 50.3, True), (30 + 0j, 80.0, False), (-20 + 0j, 42.0, False), (10j, 50.3, False)],
-    ids=["carried along", "left behind", "left behind a blocked path", "a move across the link shows nothing"],
-)
-def test_a_range_to_a_moved_peer_shows_whether_the_stake_went_with_it(by, range_m, is_named):
-    alarm = told(MoveAlarm(MODEL, HOME, 0.0), [(Shift(50 + 0j, by, 5.0), range_m)])
-    assert alarm.stands(60.0) == is_named == (alarm.shift is not None)
-
-
-@pytest.mark.parametrize(("peers", "own_shift", "is_named"), [(2, 50, True), (1, 50, False), (2, 0, False)])
-def test_two_unchanged_ranges_name_a_stake_however_vague_its_peers_shifts_are(peers, own_shift, is_named):
-    accounts = [(Shift(home, 45 + 0j, 42.0), abs(home + 50 - own_shift)) for home in (-40 + 20j, -20 - 45j)[:peers]]
-    assert told(MoveAlarm(MODEL, HOME, 0.0), accounts).stands(60.0) == is_named
-
-
-@pytest.mark.parametrize(
-    ("homes", "own_shift", "extra_m", "is_named"),
-    [((-40, 60 + 20j), 30, 0, True), ((120,), 50, 0, True), ((-40, 50j), 0, 20, False), ((-40, 50j), 0, 0, False)],
-    ids=["ranges change unalike", "a peer from out of earshot", "a radio that reads long", "nothing changes"],
-)
-def test_ranges_to_peers_that_stayed_name_a_stake_without_any_place(homes, own_shift, extra_m, is_named):
-    alarm = MoveAlarm(MODEL, HOME, 0.0)
-    alarm.take_vote(30.0, is_sure=False, least_m=0.0)
-    told(alarm, [(Shift(complex(home), 0j, 2.0), abs(home - own_shift) + extra_m) for home in homes], extra_m)
-    assert alarm.stands(60.0) == is_named
-    assert alarm.shift is None if extra_m else abs(alarm.shift.by - own_shift) < alarm.shift.doubt_m
-
-
-def test_a_stake_that_one_range_has_named_does_not_name_the_next_alone():
-    first = told(MoveAlarm(MODEL, HOME, 0.0), [(Shift(50 + 0j, 30 + 0j, 5.0), 50.0)])
-    second = told(MoveAlarm(MODEL, HOME._replace(mean=-50 + 0j), 0.0), [(first.shift, 50.0)])
-    assert first.stands(60.0) and not second.stands(60.0)
-
-
-def test_no_account_names_a_stake_whose_own_region_rules_that_shift_out():
-    alarm = MoveAlarm(MODEL, HOME, 0.0)
-    alarm.update(0.0, NOWHERE._replace(region=(Ellipse(0.0, 0.0, 8.0, 8.0, 0.0),)), None, None)
-    assert not told(alarm, [(Shift(50 + 0j, 30 + 0j, 5.0), 50.0)]).stands(60.0)
 
 
 def test_a_place_that_is_too_wide_to_show_a_move_does_not_replace_the_former_one():

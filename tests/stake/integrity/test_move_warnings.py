@@ -1,7 +1,7 @@
 """One stake's suspicion that it was moved does not restart its neighbours, and a crowd gives no cause for one."""
 
-from icestake.stake.integrity.move_warnings import WARNING_HOPS
-from icestake.stake.ports import address
+from icestake.stake.integrity.move_notice import WARNING_HOPS
+from icestake.stake.ports import Ellipse, address
 from tests.stake.integrity.test_displacement import moved_alarms, settled
 from tests.stake.net import ROUND_S, Net, grid
 
@@ -25,10 +25,52 @@ def test_a_mistaken_stake_restarts_none_of_its_neighbours():
     assert not moved_alarms(net) and net.is_open("3,3") and net.is_open("3,4")
 
 
-def test_its_peers_claim_no_place_while_nobody_has_seconded_or_refuted_it():
+def test_its_peers_claim_no_place_at_first():
     net = settled()
     begin_again_and_warn(net, "3,3")
     assert not any(net.run(3).is_open("3,4") for _ in range(4))
+
+
+def test_a_mistaken_stake_at_a_storms_rim_restarts_nobody_and_closes_only_the_ground_near_it():
+    """There every stake has silent peers, which once seconded any warning."""
+    net = Net(grid(9), gps=("0,0", "0,8", "8,0", "8,8")).run(45)
+    net.silenced = {name for name in net.places if name.startswith("2,") and name != "2,0"} - {"2,8"}
+    before = lives(net.run(15))
+    begin_again_and_warn(net, "3,4")
+    far = [name for name in net.places if name >= "8"]
+    assert all(all(map(net.run(1).covered, net.places)) and all(map(net.is_open, far)) for _ in range(50))
+    assert {name for name, _ in lives(net) - before} == {"3,4"}
+    assert not moved_alarms(net) and net.is_open("3,4") and net.is_open("4,4")
+
+
+def test_a_false_alarm_among_stakes_without_a_place_names_and_restarts_no_other():
+    """One stake takes itself to be 137 m away, to within 20 m, while its links are as they always were."""
+    net = settled()
+    net.gps = set()
+    for name in net.places:
+        net.boot(name)
+    before, alarm = lives(net.run(12)), net.stakes["3,3"].life.displacement.alarm
+    wrong = net.places["3,3"] + 137
+    lobe, update = Ellipse(wrong.real, wrong.imag, 20.0, 20.0, 0.0), alarm.update
+    alarm.update = lambda now_s, estimate, held, fix: update(now_s, estimate._replace(region=(lobe,)), None, None)
+    assert all(moved_alarms(net.run(1)) <= {"3,3"} for _ in range(15))
+    assert moved_alarms(net) == {"3,3"} and lives(net) == before
+
+
+def test_peers_that_claim_wrong_places_in_new_lives_restart_no_stake_whose_ranges_hold():
+    net, liars = settled(), ("2,3", "3,2", "4,3", "3,4")
+    for name in liars:
+        net.boot(name)
+    neighbours, life = net.stakes["3,3"].neighbours, net.stakes["3,3"].life
+    move = life.displacement.move
+
+    def misled():
+        for name in liars:
+            neighbours.clouds[neighbours.peers[address(name)].slot, 0, 0] = 500 + 500j
+        return move()
+
+    life.displacement.move = misled
+    assert net.run(30).stakes["3,3"].life is life and not moved_alarms(net)
 
 
 def test_peers_that_lose_their_seats_in_a_crowd_do_not_vote_as_silent():

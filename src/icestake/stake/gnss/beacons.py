@@ -83,6 +83,7 @@ class Beacon:
         "passed",
         "passed_stamp",
         "path",
+        "road_stamp",
         "slot",
         "stamp",
         "tag",
@@ -102,6 +103,7 @@ class Beacon:
         self.doubted_stamp: int | None = None  # see `Beacons.doubt_silent`
         self.back_tick = -(2**40)  # when news of it last ended a long gap
         self.path = self.told = 0xFFFF
+        self.road_stamp = -(2**40)  # the roads of earlier stamps may be from before a move
         self.has_restarted = False  # since its last tie point, which may then be of no use
         self.copies = self.tie_point_copies = 0
         self.variance = 0.0  # that its error in each world was drawn for
@@ -311,7 +313,7 @@ class Beacons:
             if stamp < self._first_own_stamp and (self.own_echo is None or self.own_echo.t_s < echo.t_s):
                 self.own_echo = echo
         elif beacon is not None and stamp <= beacon.stamp:
-            if path < beacon.path:
+            if path < beacon.path and stamp >= beacon.road_stamp:
                 self._shorten(beacon, path)
         elif path < 0xFFFF and (beacon := beacon or self._make_room(tag, track, path, stamp)):
             self._store(beacon, track, stamp, path)
@@ -362,7 +364,7 @@ class Beacons:
         model, slot, last, told = self._model, beacon.slot, beacon.last, beacon.verdict
         t_s, position, velocity, noise_m, speed_sigma = track = self._unpack(data, stamp)
         verdict, is_own = VERDICT_OF_CODE[data[-1]], not path
-        if last:
+        if last and beacon.stamp >= beacon.road_stamp:
             stretched_m = 2 * model.bound_m_per_s * (stamp - beacon.stamp) * model.round_s
             path = min(path, beacon.path + round(stretched_m / self._path_unit_m))
         beacon.track, beacon.stamp, beacon.path, beacon.copies = data, stamp, path, 1
@@ -489,6 +491,7 @@ class Beacons:
 
         That cannot wait until it is overdue. It is enough that a further one has a much newer stamp.
         The doubt is in no record, so that track is neither passed on nor stored: a new life would trust it.
+        Any road may be from before the move, so the next stamp measures it anew.
         """
         model, newest = self._model, -math.inf
         silent_rounds = max(SILENT_FIXES * model.sheet.gps.interval_s / model.round_s, SILENT_ROUNDS)
@@ -497,7 +500,7 @@ class Beacons:
                 beacon.doubted_stamp, self.changed = beacon.stamp, True
                 self._add_doubt(beacon)
                 self._outbox.withdraw(wire.BEACONS, beacon.tag)
-            newest = max(newest, beacon.stamp)
+            newest, beacon.road_stamp = max(newest, beacon.stamp), beacon.stamp + 1
 
     def _worth_passing(self, beacon: Beacon, track: Track) -> bool:
         passed = beacon.passed

@@ -3,6 +3,8 @@
 After a restart a stored link carries no position until a fresh result has checked it. At any time, results that no
 ice could have caused are put to a vote of the links. A neighbour's move breaks a few of them, and a broken radio all
 by or to the same length. If it is this stake that has moved, it begins a new life without its old ranges.
+
+Only links vote, by changing or by ending. What peers say can close the stake's ground, but can never restart it.
 """
 
 import math
@@ -15,8 +17,7 @@ from icestake.stake.bp.choice import Choice
 from icestake.stake.bp.mode import NOW
 from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.integrity.move_alarm import MoveAlarm
-from icestake.stake.integrity.move_notice import MoveNotice
-from icestake.stake.integrity.move_warnings import WARNING_HOPS, Warnings
+from icestake.stake.integrity.move_notice import WARNING_HOPS, MoveNotice
 from icestake.stake.model import Model
 from icestake.stake.ports import DAY_S, Estimate, Reading
 from icestake.stake.radio.link import WILD_SIGMAS, LinkRange, noise_m
@@ -45,9 +46,10 @@ class Move(NamedTuple):
 
 
 class _Meeting(NamedTuple):
-    home: complex  # where the mesh had this stake then ...
+    home: complex  # where the mesh had this stake then
     width_m: float
-    was_at: complex | None  # ... and the peer, in its former life
+    is_new: bool = False  # the two had no link ...
+    was_placed: bool = False  # ... or they had, and the peer's former life had a place
 
 
 class DisplacementMonitor:
@@ -66,15 +68,13 @@ class DisplacementMonitor:
         self._neighbours, self._frame, self._choice, self._model = neighbours, frame, choice, model
         self._restarted_s = restarted_s  # None while all stored links are trusted
         self._last, self.alarm = last, alarm
-        self._news = MoveNotice(outbox, model.centre, last.hops if last else None, alarm.shift)
+        self._news = MoveNotice(outbox, last.hops if last else None)
         frame.doubt_silence(bool(last and last.hops))
         if last:
             frame.note_move()
-        self._warned = Warnings(neighbours)
         self._sound: set[Peer] = set()  # links that results have shown to hold, in the open vote
         self._excused: set[Peer] = set()  # broken links that fit the peer's new place
         self._returned: set[Peer] = set()  # and those that are back where they were before a jump
-        self._carriers: set[Peer] = set()  # and those that hold, though the peer has a new place
         self._excess_m = 0.0  # that its patch showed in all ranges, when the first link broke
         self._silent = 0  # peers, as of the last review
         self._unchecked = False  # there are signs of a move that the links have not been checked for
@@ -84,8 +84,8 @@ class DisplacementMonitor:
         self._strangers: dict[Peer, _Meeting] = {}  # peers that have yet to say where they are
         self._acquaintances: set[Peer] = set()  # those with a say in it
         self._misplaced: set[Peer] = set()  # new peers whose beliefs are not heard until they begin a new life
+        self._intruders: set[Peer] = set()  # those of them with which it had no link before
         self._opened_s, self._opened, self._broke, self._doubted = 0.0, 0, 0, math.inf
-        self._alerted = 0  # the round of the newest warning
         self._former_m: dict[Peer, float] = {}  # these links' ranges before they all jumped alike ...
         self._jumped_s, self._jumped_m = -math.inf, 0.0  # ... at this time, and by so much
         self._unmet_m: dict[int, float] = {}  # an earlier life's former ranges, by address, until their peers are met
@@ -97,7 +97,7 @@ class DisplacementMonitor:
 
     @property
     def _is_open(self) -> bool:
-        return bool(self._broken_m or self._strangers or self._warned)
+        return bool(self._broken_m or self._strangers or self._misplaced)
 
     @property
     def is_in_doubt(self) -> bool:
@@ -107,14 +107,9 @@ class DisplacementMonitor:
         return self._is_open or bool(self._withheld) or self._frame.is_wary or self._refuted_s < math.inf
 
     @property
-    def _parted(self) -> set[Peer]:
-        """The peers whose ranges have changed."""
-        return self._broken_m.keys() - self._carriers
-
-    @property
     def is_warned(self) -> bool:
         """Whether a peer says that this stake may have been moved with it."""
-        return bool(self._warned) and self._warned.stand(self._parted)
+        return self._news.is_warned
 
     def take(self, now_s: float, results: list[tuple[Peer, float]]) -> None:
         """Call it before the results have changed the links."""
@@ -127,7 +122,6 @@ class DisplacementMonitor:
     def meet(self, peer: Peer, now_s: float) -> None:
         """A peer is new, or has begun a new life. Call it before its old belief is forgotten."""
         self._misplaced.discard(peer)
-        self.alarm.meet(peer.address)
         if peer.link:
             self._frame.await_companions(peer)
         elif peer.met > SILENT_ROUNDS and self._is_deserted():  # new links' results would put off the watch on the old
@@ -135,13 +129,12 @@ class DisplacementMonitor:
         self._note_home()
         if self._home and peer not in self._strangers and (self._choice.held or self._is_deserted()):
             self._open_vote(now_s)
-            placed = self._neighbours.table[peer.slot, MODES] == 1 and peer.link
-            was_at = complex(self._neighbours.clouds[peer.slot, 0, 0]) if placed else None
-            self._strangers[peer] = self._home._replace(was_at=was_at)
+            was_placed = bool(self._neighbours.table[peer.slot, MODES] == 1 and peer.link)
+            self._strangers[peer] = self._home._replace(is_new=peer.link is None, was_placed=was_placed)
 
     def _note_home(self) -> None:
         if (place := self._mesh_place) is not None:
-            self._home = _Meeting(place, self._choice.modes[0].width_m, None)
+            self._home = _Meeting(place, self._choice.modes[0].width_m)
 
     def _is_deserted(self) -> bool:
         """Whether too few of its links are live to hold a place. The last one that they held is then on trial."""
@@ -167,14 +160,14 @@ class DisplacementMonitor:
         """Inside a group that was moved whole, no link breaks. Only its rim can tell the stakes there."""
         self._frame.doubt_silence(any(body[1:2]))
         self._frame.note_move()
-        if shift := self._news.hear(body):
-            self.alarm.hear_shift(peer.address, shift)
         known_s = self._neighbours.heard_s - OPEN_ROUNDS * self._model.round_s  # a newcomer speaks of another place
-        if any(body[:1]) and peer.link and peer.link.since_s < known_s and self._neighbours.round > OPEN_ROUNDS:
-            self._open_vote(self._neighbours.heard_s)
-            meeting = self._strangers.get(peer)
-            if self._warned.hear(peer, body[0], bool(meeting and meeting.was_at)):
-                self._alerted, self._unchecked = self._neighbours.round, True
+        is_old = peer.link is not None and peer.link.since_s < known_s and self._neighbours.round > OPEN_ROUNDS
+        self._unchecked |= self._news.hear(body, is_old and peer not in self._broken_m)
+
+    def note_adrift(self) -> None:
+        """Beside a moved group, a stake that has lost the anchors may be deep inside it, where no warning goes."""
+        if self._frame.is_wary:
+            self._news.close()
 
     def review(self) -> bool:
         """Call it when the links are up to date, and before anything is derived from them.
@@ -242,16 +235,18 @@ class DisplacementMonitor:
             self._era, self._strangers, self._misplaced, self._seat = self._choice.era, {}, set(), None
             self._home = None
         if self._neighbours.heard_s > self._refuted_s + OPEN_ROUNDS * self._model.round_s:  # no vote has settled it
-            self._open_vote(self._neighbours.heard_s)
-            return self._verdict(0)
+            if self._is_deserted():
+                self._open_vote(self._neighbours.heard_s)
+                return self._verdict(0)
+            self._choice.clear()  # its links hold, so only its place need go
+            self._refuted_s = math.inf
         if not self._is_open:
             return None
         self._review_voters()
         self._meet_strangers()
-        if self._neighbours.round <= max(self._opened, self._broke, self._alerted) + OPEN_ROUNDS:
+        if self._neighbours.round <= max(self._opened, self._broke) + OPEN_ROUNDS:
             return self._count_votes()
         self._broken_m, self._strangers, self._misplaced = {}, {}, set()
-        self._warned.clear()
         return None
 
     @property
@@ -284,26 +279,13 @@ class DisplacementMonitor:
         offs_m = [abs(peer.slant_m - range_m) for peer, range_m in self._former_m.items() if not self._is_silent(peer)]
         return max(offs_m, default=math.inf) < self._noise_m
 
-    def compare_place(self, now_s: float, estimate: Estimate, fix: Gaussian | None) -> bytes:
-        """Call it with each new estimate. Returns a record to send at once, if any.
-
-        While a vote is open, the mesh may be dragging the stake along.
-        """
+    def compare_place(self, now_s: float, estimate: Estimate, fix: Gaussian | None) -> None:
+        """Call it with each new estimate. While a vote is open, the mesh may be dragging the stake along."""
         choice = self._choice
         if self._frame.is_wary:
-            self.alarm.suspect(now_s)
-        is_held = choice.held and choice.confirmed and not (self._broken_m or self._warned or self._withheld)
-        held = choice.modes[0].world if is_held else None
-        self.alarm.weigh_accounts(now_s, held, self._range_to, max(self.radio_jump_m(now_s), abs(self._frame.excess_m)))
-        self.alarm.update(now_s, estimate, held, fix)
-        return self._news.tell(self.alarm.shift)
-
-    def _range_to(self, address: int) -> float:
-        """0 unless the link is live and undisputed."""
-        peer = self._neighbours.peers.get(address)
-        if peer is None or peer.link is None or peer.link.disputed or peer in self._withheld or self._is_silent(peer):
-            return 0.0
-        return peer.flat_m
+            self.alarm.suspect()
+        is_held = choice.held and choice.confirmed and not (self._broken_m or self.is_warned or self._withheld)
+        self.alarm.update(now_s, estimate, choice.modes[0].world if is_held else None, fix)
 
     def _verdict(self, hops: int, is_sure: bool = False, least_m: float = 0.0) -> Move:
         """Unless it is sure, the stake may only be beside others that were moved."""
@@ -362,8 +344,8 @@ class DisplacementMonitor:
             self._seat = self._mesh_place
             self._sound.clear()
             self._excused.clear()
+            self._intruders.clear()
             self._returned.clear()
-            self._carriers.clear()
             self._acquaintances = {peer for peer in self._neighbours.present(now_s) if peer.link}
 
     def _review_voters(self) -> None:
@@ -373,63 +355,62 @@ class DisplacementMonitor:
         """
         peers = self._neighbours.peers
         self._acquaintances.update(peer for peer in peers.values() if peer.awaited_s >= self._opened_s)
-        for peer in [each for each in (*self._acquaintances, *self._strangers) if peers.get(each.address) is not each]:
+        voters = *self._acquaintances, *self._strangers, *self._misplaced
+        for peer in [each for each in voters if peers.get(each.address) is not each]:
             self._strangers.pop(peer, None)
             self._misplaced.discard(peer)
             if not (peer in self._broken_m or self._is_silent(peer)):
                 self._acquaintances.discard(peer)
 
     def _meet_strangers(self) -> None:
-        """A link is broken if the peer's new place does not fit it, or if the peer was moved and took it along."""
+        """A peer whose new place fits the link excuses its breaking. One whose place misfits is not listened to."""
         neighbours, radio_m = self._neighbours, self._model.range_m
-        for peer, (home, width_m, was_at) in list(self._strangers.items()):
-            row, place = neighbours.table[peer.slot], neighbours.clouds[peer.slot, 0, 0]
+        for peer, (home, width_m, is_new, was_placed) in list(self._strangers.items()):
+            row = neighbours.table[peer.slot]
             if row[MODES] == 1 and row[RANGE] and row[WIDTH] < STRANGER_MISS * radio_m:
                 del self._strangers[peer]
-                self._acquaintances.add(peer)
-                miss_m, slack_m = row[RANGE] - abs(place - home), DEVIATIONS * (row[WIDTH] + width_m)
-                misfits = self._misfits(peer, home, width_m)
-                if misfits and not was_at:
-                    self._misplaced.add(peer)
-                if misfits or (was_at and abs(place - was_at) > slack_m):
-                    if not misfits and peer not in self._broken_m:
-                        self._carriers.add(peer)
-                    self._break(peer, peer.slant_m, miss_m)
-                elif was_at:
-                    self._warned.note_unmoved(peer)
-                if not misfits:
+                if not self._misfits(peer, home, width_m):
+                    self._acquaintances.add(peer)
                     self._excused.add(peer)
+                elif not was_placed:
+                    self._misplaced.add(peer)
+                    if is_new:
+                        self._intruders.add(peer)
+                        self._unchecked = True
 
     def _count_votes(self) -> Move | None:
-        """Broken links decide, or silence: of most old peers if a link is broken, or else of all of them."""
+        """Broken links decide, or silence: of most old peers if a link is broken, or else of all of them.
+
+        A new link that misfits counts as broken only in the place of an old one that is lost.
+        """
         neighbours, broken = self._neighbours, self._broken_m
         silent = sum(map(self._is_silent, self._acquaintances - broken.keys()))
         holding = len(self._acquaintances) - silent - len(broken)
-        if (onward := self._warned.hops_to_pass(self._parted, bool(broken) or silent >= RIM_SIGNS)) is not None:
-            return self._verdict(onward)
-        if len(broken) >= FOOTHOLDS or len(broken) > max(holding, 1):
-            if self._blames_radio(holding):
+        changed = len(broken) + min(len(self._intruders & self._misplaced - broken.keys()), silent)
+        if changed >= FOOTHOLDS or changed > max(holding, 1):
+            if len(broken) == changed and self._blames_radio(holding):
                 return None
         else:
             ripe = neighbours.round >= self._opened + FRESH_ROUNDS
             is_confirmed = any(peer.link and not peer.link.disputed for peer in broken)  # one result may be wild
+            is_confirmed |= changed > len(broken)
             if not (ripe and silent >= FOOTHOLDS and (silent > 2 * holding if is_confirmed else not holding)):
                 return self._at_rim()
         self._doubted = min(self._doubted, neighbours.round)
-        if len(broken) + silent > holding:
+        if changed + silent > holding:
             accusers = broken.keys() - self._strangers.keys() - self._excused  # a new life may be of a moved stake
             is_sure = len(accusers) >= max(FOOTHOLDS, holding + silent + 1)  # silent ones may hold
             hops = WARNING_HOPS * (len(self._sound - broken.keys()) >= COMPANIONS and not self._is_slight(silent))
             least_m = median([abs(change_m) for _, change_m in broken.values()] or [0.0])
             return self._verdict(hops, is_sure, least_m)
-        is_due = 3 * len(broken) >= holding and neighbours.round >= self._doubted + FRESH_ROUNDS
+        is_due = 3 * changed >= holding and neighbours.round >= self._doubted + FRESH_ROUNDS
         return self._verdict(WARNING_HOPS) if is_due and not self._is_slight(silent) else self._at_rim()
 
     def _is_slight(self, lost: int) -> bool:
         """Whether the links show no more than a narrow gap. Both its banks keep their ranges, and their places."""
         changes_m = [change_m for _, change_m in self._broken_m.values()]
         is_small = math.hypot(*changes_m) < SLIGHT * self._noise_m * math.sqrt(len(changes_m))
-        return is_small and lost <= len(changes_m) and not self._carriers
+        return is_small and lost <= len(changes_m)
 
     def _blames_radio(self, holding: int) -> bool:
         """Whether the broken links show a radio's fault or its end. Notes the ranges before a fault."""

@@ -1,15 +1,12 @@
 """The `moved` alarm: whether a stake now stands elsewhere than the place that it last held.
 
 Votes of links show only the moves that break most of them. So after a restart, a vote or news of a moved group, each
-region that the stake publishes is also compared with its former place. A stake that finds itself elsewhere, or where
-it was, tells its peers. Their ranges to it then show whether they were moved, however wide their own regions are.
+region that the stake publishes is also compared with its former place. No word of a neighbour raises it.
 """
 
 import math
-from collections.abc import Callable
 
 from icestake.stake.core.gaussian import Gaussian
-from icestake.stake.integrity.shifts import Shift, carried_along, parted, stayed_put
 from icestake.stake.model import Model
 from icestake.stake.ports import DAY_S, Estimate
 
@@ -29,13 +26,9 @@ class MoveAlarm:
         self._is_comparing, self._agreed_s = True, math.inf  # the second is since when it has held a place again
         self._raised_s = -math.inf
         self._least_m = 0.0  # how far the stake has gone, if the alarm is right; 0 once it holds its new place
-        self._most_m = math.inf  # how far it can have gone, by its last region
         self._stood = self._is_new = False  # in the last wake; and whether another move has been found since
         self._was_placed = stored is not None  # to within the radio's range
         self._has_voted = False  # since it last held a place
-        self._suspected_s = math.inf  # its first vote, or news of a moved group, since then
-        self._accounts: dict[int, Shift] = {}  # that peers have given meanwhile, by address
-        self.shift: Shift | None = None  # the sharpest account of its last move, or that there was none
 
     def stands(self, now_s: float) -> bool:
         """Call it once a wake. Between two moves it falls for one wake, since only changes are reported."""
@@ -43,51 +36,21 @@ class MoveAlarm:
         self._is_new = False
         return self._stood
 
-    def suspect(self, now_s: float) -> None:
+    def suspect(self) -> None:
         """The stake may have been moved since it last held a place."""
-        if not self._is_comparing:
-            self.shift = None
-        self._is_comparing, self._suspected_s, self._agreed_s = True, min(self._suspected_s, now_s), math.inf
+        self._is_comparing, self._agreed_s = True, math.inf
 
     def take_vote(self, now_s: float, is_sure: bool, least_m: float) -> None:
         """A vote has ended a life. Its broken links show a move of `least_m`, if several broke.
 
         One that is not sure waits for the new place, unless the stake has held none that could show such a move.
         """
-        self.suspect(now_s)
-        if self.shift and not self.shift.by:
-            self.shift = None
+        self.suspect()
         self._has_voted = True
         is_blind = self._home is None or bool(self._least_m) or self._radius_m(now_s, self._home) > least_m
         is_sure |= is_blind and least_m > 0
         if is_sure or not self._was_placed:
             self._raised_s, self._least_m, self._is_new = now_s, least_m, is_sure
-
-    def hear_shift(self, address: int, shift: Shift) -> None:
-        """An account is kept, since the link to its peer may not have been ranged yet."""
-        if self._is_comparing:
-            self._accounts[address] = shift
-
-    def meet(self, address: int) -> None:
-        """A peer has begun a new life, so it may no longer be where it had stayed."""
-        if address in self._accounts and not self._accounts[address].by:
-            del self._accounts[address]
-
-    def weigh_accounts(
-        self, now_s: float, held: Gaussian | None, range_to: Callable[[int], float], radio_m: float = 0.0
-    ) -> None:
-        """Raises the alarm if ranges show a move, while the stake has no sharp place. A range of 0 is none."""
-        if (home := self._home) is None or not self._accounts or (held and self._is_sharp(now_s, held, home)):
-            return
-        accounts = [(shift, range_m) for address, shift in self._accounts.items() if (range_m := range_to(address))]
-        shift = carried_along(home.mean, accounts, self._model)
-        if shift is None and self._has_voted:
-            shift = parted(home.mean, self._radius_m(now_s, home), accounts, self._model, radio_m)
-        if shift and abs(shift.by) <= self._most_m:
-            if not (self._least_m and self.shift and self.shift.doubt_m <= shift.doubt_m):
-                self._raise(now_s, shift)
-        elif not (self._least_m or self.shift):
-            self.shift = stayed_put(home.mean, accounts, self._model)
 
     def update(self, now_s: float, estimate: Estimate, held: Gaussian | None, fix: Gaussian | None) -> None:
         """`held` is the stake's place, if its anchors and its links agree on one. `fix` is its own receiver's."""
@@ -99,16 +62,11 @@ class MoveAlarm:
             is_elsewhere = self._compare(now_s, discs, self._home)
             is_sharp = held is not None and self._is_sharp(now_s, held, self._home)
             self._agreed_s = min(self._agreed_s, now_s) if is_sharp else math.inf
-            is_due = now_s >= self._suspected_s + AGREED_ROUNDS * self._model.round_s
-            if held and is_sharp and is_due and not (self._least_m or self.shift):
-                self.shift = Shift(held.mean, 0j, HOME_DEVIATIONS * held.major_m)
             if not (held and is_elsewhere) and now_s < self._agreed_s + AGREED_ROUNDS * self._model.round_s:
                 return
         if held:
             self._home, self._home_s, self._least_m = held, now_s, 0.0
             self._is_comparing = self._has_voted = False
-            self._suspected_s = self._most_m = math.inf
-            self._accounts.clear()
 
     def _is_sharp(self, now_s: float, held: Gaussian, home: Gaussian) -> bool:
         """Whether a place is about as tight as the former one. A wider one may hide a move."""
@@ -121,17 +79,9 @@ class MoveAlarm:
         """Raises the alarm if discs that hold the stake exclude its former place. Clears it if no such move is left."""
         radius_m = self._radius_m(now_s, home)
         lobes = [(abs(centre - home.mean), reach_m + radius_m) for centre, reach_m in discs]
-        self._most_m = max(map(sum, lobes))
         if all(apart_m > slack_m for apart_m, slack_m in lobes):
-            nearest, _ = discs[lobes.index(min(lobes))]
-            doubt_m = max(abs(centre - nearest) + reach_m for centre, reach_m in discs)
-            self._raise(now_s, Shift(home.mean, nearest - home.mean, doubt_m))
+            self._raised_s, self._least_m, self._is_new = now_s, min(lobes)[0], self._is_new or not self._least_m
             return True
-        if self._most_m < self._least_m:
-            self._raised_s, self._least_m, self.shift = -math.inf, 0.0, None
+        if max(map(sum, lobes)) < self._least_m:
+            self._raised_s, self._least_m = -math.inf, 0.0
         return False
-
-    def _raise(self, now_s: float, shift: Shift) -> None:
-        self._raised_s, self._least_m, self._is_new = now_s, abs(shift.by), self._is_new or not self._least_m
-        if not (self.shift and self.shift.by) or shift.home != self.shift.home or shift.doubt_m < self.shift.doubt_m:
-            self.shift = shift
