@@ -43,6 +43,9 @@ class Stake:
         self.submit, self.restore = self._ledger.submit, self._ledger.restore
         self.uncollected, self.collected = self._ledger.uncollected, self._ledger.collected
 
+    def read_gauges(self, gauges):
+        pass
+
     def listen(self, now_s, frames, fixes, timer_s):
         self._now_s, self._wakes, self._frames = now_s, self._wakes + 1, frames
         self._timer_s = timer_s
