@@ -230,8 +230,8 @@ class Emulator:
             self.batteries.awake_s[stake] += self._power.boot_s * (is_on and t_s < self.batteries.flat_s[stake])
 
     def gauges(self, rows: np.ndarray, t_s: np.ndarray) -> dict[int, Gauges]:
-        """What these stakes read as they wake, by row. It is empty unless the hardware has something to read."""
-        is_live = self._scenario.hardware.terrain.altimeter == "live"
+        """What these stakes read as they wake, by row. It is empty unless a reading can change."""
+        is_live = self._scenario.hardware.terrain.altimeter == "live" and self._scenario.ice.climbs
         if not (len(rows) and (is_live or self._ranging.answer_bytes)):
             return {}
         altitudes = altitudes_m(self._scenario, rows, t_s).tolist() if is_live else [None] * len(rows)

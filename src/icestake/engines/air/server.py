@@ -18,6 +18,7 @@ from icestake.world import dozing
 from icestake.world.datum import from_degrees
 from icestake.world.emulator import Emulator, Wakes
 from icestake.world.guests import Guest, Guests
+from icestake.world.instruments import altitudes_m
 from icestake.world.scenario import Scenario
 from icestake.world.schedule import SLOTS, step_start_s
 from icestake.world.transmissions import Transmissions
@@ -172,6 +173,7 @@ class AirServer:
 
     def _deliver(self, wakes: Wakes) -> None:
         gauges = self._world.gauges(wakes.rows, wakes.t_s)
+        altitudes = dict(zip(wakes.rows.tolist(), altitudes_m(self._scenario, wakes.rows, wakes.t_s), strict=True))
         times = zip(wakes.t_s.tolist(), wakes.now_s.tolist(), strict=True)
         for row, (t_s, own_s), frames, fixes in zip(wakes.rows.tolist(), times, wakes.frames, wakes.fixes, strict=True):
             kit = self._stakes[row]
@@ -179,9 +181,9 @@ class AirServer:
             for fix in fixes[-1:]:
                 self._tell_place(kit, fix.x, fix.y, t_s)
             if row in gauges:
-                altitude_m, self._answers[row] = gauges[row][:2]
-                if kit.altimeter and altitude_m is not None:
-                    kit.altimeter.write(pack("ALTITUDE", f"{altitude_m:.2f}"))
+                self._answers[row] = gauges[row].answered
+            if kit.altimeter:
+                kit.altimeter.write(pack("ALTITUDE", f"{altitudes[row]:.2f}"))
 
     def _deliver_to_team(self, team: Team, t_s: float) -> None:
         if team.guest:
