@@ -16,6 +16,7 @@ from icestake.errors import UserError
 from icestake.field import export
 from icestake.field.briefing import changes
 from icestake.field.crevasses.inventory import Crevasse
+from icestake.field.fitness import refuse_to_run
 from icestake.field.gis.avoid import read_avoided
 from icestake.field.ground import KINDS, Ground, Hazard
 from icestake.field.lasting_route import lasting_route
@@ -30,6 +31,7 @@ from icestake.record.journal import recover_where_possible
 from icestake.record.report import Report
 from icestake.stake.ports import RadioSheet
 from icestake.times import Span, Time, span_s, survey_s
+from icestake.world.run_folder import RUN_FILE
 from icestake.world.scenario import Scenario, load_scenario
 from icestake.world.settings import GroundFiles
 
@@ -73,6 +75,7 @@ def plan(
     elevation: Location | None = None,
     velocity: Location | Sequence[Location] = (),
     velocity_unit: Literal["m/yr", "m/day"] | None = None,
+    max_speed_m_per_day: float | None = None,
     range_m: float = RadioSheet.range_m,
     max_slope_deg: float = GroundFiles().max_slope_deg,
     crs: str | None = None,
@@ -93,7 +96,8 @@ def plan(
         if glacier.ice.is_empty:
             raise UserError(f"{path} leaves none of the ice to plant")
     heights, days = Path(elevation) if elevation else None, _VELOCITY_DAYS[velocity_unit]
-    made = plan_survey(glacier, stakes, gps, seed, heights, _paths(velocity), days, range_m, max_slope_deg, gateways)
+    limits = range_m, max_slope_deg, gateways, max_speed_m_per_day
+    made = plan_survey(glacier, stakes, gps, seed, heights, _paths(velocity), days, *limits)
     inputs = [path.absolute() for given in (outline, elevation or (), velocity, avoid) for path in _paths(given)]
     return replace(made, inputs=inputs)
 
@@ -109,6 +113,8 @@ def simulate(scenario: Scenario | Location, out: Location, *, workers: int | Non
         raise UserError(f"a sim needs at least one worker, not {workers}")
     if not isinstance(scenario, Scenario):
         scenario = load_scenario(scenario if isinstance(scenario, str) else Path(scenario))
+    if not (resume and (Path(out) / RUN_FILE).exists()):
+        refuse_to_run(scenario)
     run_sim(scenario, Path(out), workers, resume=resume)
     return Path(out)
 

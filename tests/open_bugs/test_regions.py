@@ -10,7 +10,6 @@ from tests.stake.gnss.test_speedometer import stormy_beyond_the_bound
 from tests.stake.gnss.test_unexcluded import thin, with_four_wrong
 from tests.stake.net import Net, grid
 from tests.stake.plots import Plot
-from tests.stake.surveys.test_known_misses import block
 from tests.stake.surveys.test_stake_in_the_sim import judged
 
 
@@ -107,14 +106,6 @@ def test_wrong_receivers_mislead_nobody_before_the_sound_ones_are_switched_on(tm
     assert not scores.misleading[-1].any()
     expect_failure(request, "stakes are not told how many receivers to wait for")
     assert not scores.misleading.any()
-
-
-def test_regions_hold_in_a_district_whose_few_links_are_all_blocked(request):
-    district = {f"far {name}": place + 210 for name, place in grid().items()}
-    net = block(Net(grid() | district), set(grid()), set(district), 6.0).run(60)
-    assert all(map(net.covered, grid()))
-    expect_failure(request, "no spare link exposes the error, and regions do not allow for it")
-    assert all(map(net.covered, district))
 
 
 def test_a_spur_keeps_its_true_side_though_its_only_beacon_lies(request):

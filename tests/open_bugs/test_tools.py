@@ -1,23 +1,10 @@
-"""Open bugs of `plan`, `check` and the field tools."""
-
-import json
-
-import shapely
+"""Open bugs of `check` and the field tools."""
 
 from icestake.stake.ports import DAY_S
-from tests.cli.test_plan import plan
 from tests.open_bugs.marks import expect_failure
 from tests.open_bugs.test_cuts import ON_BATTERIES
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
-
-ICE = shapely.box(8.0, 46.5, 8.004, 46.502)
-
-
-def planned(folder, stakes, polygons=(ICE,)):
-    features = [{"type": "Feature", "properties": {}, "geometry": each.__geo_interface__} for each in polygons]
-    (outline := folder / "outline.geojson").write_text(json.dumps({"type": "FeatureCollection", "features": features}))
-    return plan(outline, "--stakes", stakes, "--gps", 6, "--out", folder / str(stakes))
 
 
 def test_batteries_beside_a_handheld_would_last_a_season(tmp_path, request):

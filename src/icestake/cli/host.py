@@ -58,11 +58,14 @@ def command(
     with marked(out, STARTING_FILE):  # or a client would be told that this is no run, and give up its reading
         from icestake.engines.host.addresses import parse_address, read_hosts
         from icestake.engines.processes import refuse_other_scale, run_host
-        from icestake.world.run_folder import load_to_rejoin
+        from icestake.field.fitness import refuse_to_run
+        from icestake.world.run_folder import RUN_FILE, load_to_rejoin
 
         addresses = read_hosts(hosts)
         own = None if address is None else parse_address([address], "--address")
         loaded = load_to_rejoin(scenario, seed, out)
+        if not (out / RUN_FILE).exists():
+            refuse_to_run(loaded)
         if len(addresses) > 1:
             refuse_other_scale(scenario, seed, loaded)
         run_host(

@@ -18,7 +18,13 @@ _FILE = click.Path(dir_okay=False, path_type=Path)
 @click.option("--gps", required=True, type=int, help="How many of them carry GPS.")
 @click.option("--gateways", type=int, default=0, help="How many of them have an uplink to the office.")
 @click.option("--out", required=True, type=click.Path(file_okay=False, path_type=Path), help="Folder for the plan.")
-@click.option("--elevation", type=_FILE, help="A GeoTIFF, a NetCDF FILE[:VARIABLE], or a CSV table of x, y and z.")
+@click.option(
+    "--elevation",
+    "elevations",
+    type=_FILE,
+    multiple=True,  # or all but the last would be dropped in silence
+    help="One GeoTIFF, NetCDF FILE[:VARIABLE], or CSV table of x, y and z.",
+)
 @click.option(
     "--velocity",
     type=_FILE,
@@ -29,6 +35,12 @@ _FILE = click.Path(dir_okay=False, path_type=Path)
     "--velocity-unit",
     type=click.Choice(["m/yr", "m/day"]),
     help="For files that state none. Needed unless the speeds are too high for m/day.",
+)
+@click.option(
+    "--max-speed",
+    "max_speed_m_per_day",
+    type=float,
+    help="Metres a day that no ice will pass, even in a surge.  [default: twice the fastest of --velocity]",
 )
 @click.option("--range-m", type=float, default=90.0, show_default=True, help="The radio's range.")
 @click.option(
@@ -55,7 +67,7 @@ _FILE = click.Path(dir_okay=False, path_type=Path)
 @click.option("--seed", type=int, default=1, show_default=True, help="Draws the layout, and is the scenario's seed.")
 @click.option("--overwrite", is_flag=True, help="Replace a plan that is already in the folder.")
 def command(
-    outline: Path, out: Path, elevation: Path | None, velocity: tuple[Path, ...], overwrite: bool, **options: Any
+    outline: Path, out: Path, elevations: tuple[Path, ...], velocity: tuple[Path, ...], overwrite: bool, **options: Any
 ) -> None:
     """Lay a survey on a glacier, place its GPS stakes, warn of weak parts and write a scenario.
 
@@ -66,6 +78,9 @@ def command(
     from icestake.field.plan.folder import FILES, refuse_to_replace
     from icestake.field.plan.picture import draw
 
+    if len(elevations) > 1:
+        raise UserError("--elevation takes one file; join tiles first, as with gdalwarp east.tif west.tif whole.tif")
+    elevation = elevations[0] if elevations else None
     refuse_to_replace(out, filter(None, (outline, elevation, *velocity, *options["avoid"])), overwrite)
     plan = api.plan(outline, elevation=elevation, velocity=velocity, **options)
     try:

@@ -57,7 +57,9 @@ def command(
         _simulate(loaded, out, workers, resume)
     else:
         from icestake.engines.processes import run_processes
+        from icestake.field.fitness import refuse_to_run
 
+        refuse_to_run(loaded)
         run_processes(loaded, out, speedup)
     click.echo(api.check(out).text())
     if unable := count_unable([out]):

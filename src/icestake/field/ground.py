@@ -16,7 +16,7 @@ KINDS = {
     "vanished": "a vanished stake",
     "avoid": "a no-go area",
     "off_ice": "ground off the ice",
-    "steep": "ground that is too steep",
+    "steep": "ground that is too steep, or of unknown slope",
 }
 
 

@@ -22,10 +22,12 @@ from tqdm import tqdm
 from icestake.engines.device.config import config_text, load_config, shared_settings
 from icestake.engines.device.vetting import is_remote
 from icestake.errors import UserError
+from icestake.field.fitness import refuse_to_plant
 from icestake.field.gis.coordinates import to_degrees
 from icestake.field.gis.formats import Layer, write_layers
 from icestake.field.ground import Ground
 from icestake.field.handheld_map import blank_map
+from icestake.field.plan.folder import NO_SPEED
 from icestake.field.plan.terrain import read_terrain
 from icestake.files import write_whole
 from icestake.fleet.folder_names import folder_name
@@ -34,6 +36,7 @@ from icestake.office.authority import KEY_FILE
 from icestake.stake.ports import address
 from icestake.stake.uplink.seals import stake_key
 from icestake.storage.csv_file import write_csv
+from icestake.world.document import read_bytes
 from icestake.world.scenario import SCENARIO_FILE, Scenario, load_scenario
 
 STAKE_FILE, HANDHELD_FILE, GROUND_FILE = "stake.toml", "handheld.toml", "ground.json"
@@ -57,6 +60,12 @@ def provision(
         )
     if not (start or scenario.start):
         raise UserError(f"{scenario.name} has no start; give the day of planting, as in --start 2027-07-03")
+    if (source := Path(scenario.name)).is_file() and NO_SPEED in read_bytes(source):
+        raise UserError(
+            f"{source} was planned without the ice's speed, on which every region rests. Plan again with --velocity "
+            "or --max-speed, or set terrain.max_speed_m_per_day and delete the file's first line"
+        )
+    refuse_to_plant(scenario)
     given = dict(devices or {})
     if is_remote(radio := str(given.get("radio", ""))) and not given.get("private_link"):
         raise UserError(f"anyone on its network could speak for {radio}; add --private-link if nobody else is on it")

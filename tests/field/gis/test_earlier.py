@@ -57,7 +57,7 @@ def test_a_plan_replaces_an_earlier_plan_but_not_its_input(tmp_path):
     (tmp_path / "plan" / "scenario.toml").write_text('stakes = "stakes.csv"')
     with pytest.raises(UserError, match="exists"):
         plan.write(tmp_path / "plan")
-    assert "up to 3 m a day; for faster ice, give --velocity" in plan.summary()
+    assert "a plan for real stakes needs --velocity or --max-speed" in plan.summary()
 
 
 def test_no_command_replaces_a_crews_own_table(tmp_path):

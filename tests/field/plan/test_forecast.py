@@ -5,7 +5,6 @@ import pytest
 
 import icestake
 from tests.field.plan.test_terrain import SMALL, save
-from tests.open_bugs.marks import expect_failure
 
 
 @pytest.fixture
@@ -26,9 +25,12 @@ def test_a_sparse_plan_names_a_design_that_does_better(outline, tmp_path):
     assert usable(icestake.plan(outline, **design._asdict()), tmp_path) >= 0.9 > sparse.usable_share
 
 
-def test_a_small_plan_foresees_its_stakes_own_share(outline, tmp_path, request):
+def test_a_small_plan_foresees_its_stakes_own_share(outline, tmp_path):
     sparse = icestake.plan(outline, stakes=90, gps=5)
     least, most = (int(each) / 100 for each in re.search(r"(\d+)% to (\d+)%", sparse.forecast_text()).groups())
-    assert least <= (share := usable(sparse, tmp_path)) <= most < least + 0.5
-    expect_failure(request, "a small, sparse survey can open far less than foreseen")
-    assert sparse.usable_share == pytest.approx(share, abs=0.1)
+    assert least <= usable(sparse, tmp_path) <= most < least + 0.5
+    assert re.findall(r"\d+%", sparse.forecast_text()) == [
+        f"{least:.0%}",
+        f"{most:.0%}",
+        "95%",
+    ]  # no likeliest share

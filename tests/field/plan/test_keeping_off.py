@@ -23,3 +23,10 @@ def test_ice_that_is_steep_or_barred_all_over_is_refused(tmp_path):
         icestake.plan(outline, stakes=150, gps=5, elevation=heights)
     with pytest.raises(icestake.UserError, match="leaves none of the ice"):
         icestake.plan(outline, stakes=150, gps=5, avoid=outline)
+
+
+def test_no_stake_is_put_in_a_void_of_the_elevations_and_none_is_called_steep(tmp_path):
+    heights = raster(tmp_path / "z.tif", lambda x, y: np.where(np.hypot(x - 300, y - 300) < 100, np.nan, 2000.0), 10)
+    plan = icestake.plan(save(tmp_path / "ice.gpkg", SMALL), stakes=150, gps=5, elevation=heights)
+    assert np.hypot(*(plan.survey.stakes.xy - SMALL.centroid.coords[0]).T).min() > 100
+    assert "the 0% of the ice that is steeper" in plan.summary() and "has no elevation" in plan.warnings[-1]

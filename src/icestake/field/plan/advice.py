@@ -30,7 +30,7 @@ def risks(central: Central) -> dict[str, np.ndarray]:
 
 
 def warnings(stakes: Stakes, central: Central, at_risk: dict[str, np.ndarray]) -> list[str]:
-    found = _spacing(stakes, central)
+    found = spacing(stakes, central)
     if stakes.gps.sum() < min(3, len(stakes)):
         found.append("With fewer than three GPS stakes, the whole survey can turn or mirror unnoticed.")
     for name, members in at_risk.items():
@@ -42,7 +42,7 @@ def warnings(stakes: Stakes, central: Central, at_risk: dict[str, np.ndarray]) -
     return found
 
 
-def _spacing(stakes: Stakes, central: Central) -> list[str]:
+def spacing(stakes: Stakes, central: Central) -> list[str]:
     network = central.network
     neighbours = 2 * len(network.links) / len(stakes)
     if neighbours >= min(FEWEST_NEIGHBOURS, len(stakes) / 2 - 0.5):

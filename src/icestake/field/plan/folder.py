@@ -15,6 +15,7 @@ from icestake.world.run_folder import RUN_FILE, SCENARIO_FOLDER
 from icestake.world.scenario import SCENARIO_FILE
 
 FILES = (SCENARIO_FILE, "stakes.csv", "plan.png", OUTLINE_FILE, ELEVATION_FILE)
+NO_SPEED = b"# Planned without the ice's speed. To provision, set terrain.max_speed_m_per_day and delete this line."
 
 
 def holds_a_plan(folder: Path) -> bool:

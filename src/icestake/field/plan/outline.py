@@ -77,7 +77,7 @@ def read_outline(path: Path | str, crs: str | None = None, choice: Sequence[str]
     """All the ice in the file, as one shape. `crs` stands in for the CRS that the file states.
 
     `choice` says which features are ice, each as ATTRIBUTE=VALUE, or is `all`. If it is empty, the file must say.
-    If it is None, as for a scenario's own outline, features that no attribute tells apart are all ice.
+    If it is None, as for the outline of a run that has begun, features that no attribute tells apart are all ice.
     """
     polygons, kinds, features, stated = _read_polygons(path, choice or ())
     if not (name := crs or stated):

@@ -26,7 +26,8 @@ def draw(plan: Plan, path: Path) -> None:
         axes.plot(*ring.xy, color="0.3", linewidth=0.6)
     if not plan.steep.is_empty:
         steep = shapely.orient_polygons(shapely.multipolygons(polygons_of(plan.steep)))
-        axes.add_patch(patch_from_polygon(steep, fc="0.85", lw=0, zorder=0, label=f"over {plan.max_slope_deg:g}°"))
+        label = f"over {plan.max_slope_deg:g}°, or of unknown slope"
+        axes.add_patch(patch_from_polygon(steep, fc="0.85", lw=0, zorder=0, label=label))
     size = float(np.clip(20_000 / len(stakes), 0.2, 25))
     sound = np.array([not names for names in stakes.groups])
     axes.scatter(

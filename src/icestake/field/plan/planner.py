@@ -11,13 +11,13 @@ from pathlib import Path
 
 import numpy as np
 import shapely
-from scipy.spatial import cKDTree
 
 from icestake.errors import UserError
 from icestake.field.crevasses.detect import MIN_RATE_M_PER_DAY
 from icestake.field.plan import advice, forecast, surface
-from icestake.field.plan.folder import holds_a_plan, refuse_to_replace
+from icestake.field.plan.folder import NO_SPEED, holds_a_plan, refuse_to_replace
 from icestake.field.plan.gateways import gateway_warnings, place_gateways
+from icestake.field.plan.joints import links_of, refuse_weak_joints, strengthened
 from icestake.field.plan.margins import Margins, Outcome, margins
 from icestake.field.plan.outline import Outline
 from icestake.field.plan.receivers import least_variance
@@ -28,6 +28,7 @@ from icestake.stake.ports import RadioSheet, RangingSheet, TerrainSheet
 from icestake.world.builtin import Survey, sites
 from icestake.world.builtin.layout import numbered_ids, with_group
 from icestake.world.datum import tied_to_gps
+from icestake.world.map_scale import TRUE_TO_SCALE
 from icestake.world.scenario import load_scenario
 from icestake.world.settings import REALISTIC, GroundFiles
 from icestake.world.slips import LONE_GROUP, is_lone
@@ -42,6 +43,7 @@ AHEAD_M = 20.0  # a stake's slope is the mean over this much of its way: some we
 STEEPEST = 1.0  # a steeper gradient is a cliff or an error of the map, which no stake rides
 LEAST_GENTLE_SHARE = 0.1  # of the ice: stakes that were meant for all of it would be a pile on less
 LEAST_POCKET_SHARE = 0.02  # of the gentle ice: a smaller piece beyond earshot of the rest is worth no receivers
+MENDINGS = 4  # a stake that is moved to a joint gets another altitude, which can part a link again
 SPEED_MARGIN = 2.0  # maps give yearly means, and ice is faster in summer
 
 
@@ -54,6 +56,7 @@ class Plan:
     terrain: Terrain
     max_slope_deg: float
     margins: Margins
+    is_speed_known: bool = True  # or its speed bound holds only for the still ice of a simulation
     inputs: Sequence[Path] = ()  # the files that it was made from
 
     @cached_property
@@ -62,12 +65,11 @@ class Plan:
 
     @cached_property
     def planted(self) -> shapely.Geometry:
-        steep = self.terrain.surely_steep(self.max_slope_deg)
-        return _gentle_ice(self.outline.ice, steep, self.central.network.radio_range_m)
+        return _gentle_ice(self.outline.ice, self.steep, self.central.network.radio_range_m)
 
     @property
     def usable_share(self) -> float:
-        """That the stakes themselves are expected to reach within two hours."""
+        """After two hours, in the mean over such surveys. A small one can be far from it, so users get a range."""
         return forecast.usable_share(self.central)
 
     def better_design(self) -> forecast.Design | None:
@@ -85,10 +87,7 @@ class Plan:
         if self.survey.stakes.gps.sum() < forecast.FEWEST_RECEIVERS:
             return f"The usable share cannot be foreseen with fewer than {forecast.FEWEST_RECEIVERS} GPS stakes."
         least, most = forecast.usable_range(self.central)
-        text = (
-            f"Expect about {self.usable_share:.0%} of the stakes to be usable after two hours, "
-            f"and {least:.0%} to {most:.0%} in nine such surveys of ten."
-        )
+        text = f"In nine such surveys of ten, {least:.0%} to {most:.0%} of the stakes are usable after two hours."
         if self.usable_share >= forecast.WANTED_SHARE:
             return text
         if design := self.better_design():
@@ -113,7 +112,10 @@ class Plan:
         refuse_to_replace(folder, self.inputs, overwrite or holds_a_plan(folder))
         folder.mkdir(parents=True, exist_ok=True)
         ground = write_terrain(folder, self.terrain, self.outline.crs) | {"max_slope_deg": self.max_slope_deg}
-        return replace(self.survey, settings=self.survey.settings | {"ground": ground}).write(folder)
+        path = replace(self.survey, settings=self.survey.settings | {"ground": ground}).write(folder)
+        if not self.is_speed_known:
+            path.write_bytes(NO_SPEED + b"\n" + path.read_bytes())
+        return path
 
     def summary(self) -> str:
         stakes, area_m2 = self.survey.stakes, self.planted.area
@@ -130,13 +132,14 @@ class Plan:
         if fastest := np.hypot(stakes.vx_m_per_day, stakes.vy_m_per_day).max():
             lines.append(f"the fastest stake moves {fastest:.3g} m a day")
         lines.append(
-            f"regions hold on ice of up to {self.survey.settings['terrain']['max_speed_m_per_day']:g} m a day; for "
-            f"faster ice, {'' if fastest else 'give --velocity or '}raise terrain.max_speed_m_per_day in the scenario"
+            f"the speed bound is {self.survey.settings['terrain']['max_speed_m_per_day']:g} m a day"
+            if self.is_speed_known
+            else "the ice is taken to be still; a plan for real stakes needs --velocity or --max-speed"
         )
         if stakes.gateway is not None:
             lines.append(f"gateways: {', '.join(compress(stakes.ids, stakes.gateway))}")
         if self.terrain.elevation:
-            share = self.steep.area / self.outline.ice.area
+            share = self.terrain.surely_steep(self.max_slope_deg).area / self.outline.ice.area
             lines.append(
                 f"routes will keep off the {share:.0%} of the ice that is steeper than {self.max_slope_deg:g}°"
             )
@@ -168,8 +171,9 @@ def plan_survey(
     range_m: float = RadioSheet.range_m,
     max_slope_deg: float = GroundFiles().max_slope_deg,
     gateways: int = 0,
+    max_speed_m_per_day: float | None = None,
 ) -> Plan:
-    """Lay `count` stakes on a triangular grid, off steep ice.
+    """Lay `count` stakes on a triangular grid, off ice that is steep or has no elevations.
 
     Velocities with no stated unit are in metres per `velocity_days`.
     """
@@ -177,23 +181,34 @@ def plan_survey(
     tied_to_gps(outline.crs, outline.crs, outline.ice.bounds, "the outline")
     if not 0 <= gateways <= min(count, MAX_GATEWAYS):
         raise UserError(f"a plan of {count:,} stakes can have 0 to {min(count, MAX_GATEWAYS):,} gateways")
-    rng = np.random.default_rng(seed % 2**64)
+    if max_speed_m_per_day is not None and not 0 <= max_speed_m_per_day <= surface.MAX_SPEED_M_PER_DAY:
+        raise UserError(f"--max-speed is in metres a day, from 0 to {surface.MAX_SPEED_M_PER_DAY:g}")
+    rng, gentle = np.random.default_rng(seed % 2**64), outline.ice
     xy = sites.fill(outline.ice, count, rng, JITTER, triangular=True).round(3)
     z, flow, warnings = _ground(outline, xy, elevation, velocity, velocity_days)
     terrain = terrain_of(outline, elevation, xy.copy)
-    if shapely.intersects_xy(steep := terrain.surely_steep(max_slope_deg), *xy.T).any():
+    if shapely.intersects_xy(steep := terrain.steep(max_slope_deg), *xy.T).any():
         _check_size(replace(outline, ice=(gentle := _gentle_ice(outline.ice, steep, range_m))), count, gps, range_m)
         xy = sites.fill(gentle, count, rng, JITTER, triangular=True).round(3)
         z, flow, warnings = _ground(outline, xy, elevation, velocity, velocity_days)
         terrain = terrain_of(outline, elevation, xy.copy)
-    stakes, links = _stakes_at(xy, z, flow, gps, range_m, rng)
+    sure_m = range_m * (1 - 2 * TRUE_TO_SCALE)  # at any scale of the map
+    stakes, links = _stakes_at(xy, z, flow, gps, sure_m, rng)
+    for _ in range(MENDINGS):
+        places = strengthened(np.column_stack([xy, z]), stakes.gps, sure_m, gentle, rng)
+        if (places[:, :2] == xy).all():
+            break
+        xy = places[:, :2]
+        z, flow, warnings = _ground(outline, xy, elevation, velocity, velocity_days)
+        stakes = replace(stakes, x=xy[:, 0], y=xy[:, 1], z=z, vx_m_per_day=flow[:, 0], vy_m_per_day=flow[:, 1])
+        links = links_of(np.column_stack([xy, z]), sure_m)
     if gateways:
         chosen = place_gateways(xy, links, gateways)
         stakes = replace(stakes, gateway=np.isin(np.arange(count), chosen))
         warnings += gateway_warnings(count, links, chosen)
     if elevation and flow.any():
         stakes = replace(stakes, vz_m_per_day=_climbs_m_per_day(elevation, outline, xy, flow))
-    bound = max(TerrainSheet.max_speed_m_per_day, math.ceil(SPEED_MARGIN * np.hypot(*flow.T).max()))
+    bound = _speed_bound(float(np.hypot(*flow.T).max()), max_speed_m_per_day)
     settings = {
         "seed": seed,
         "duration_s": 7200,
@@ -209,16 +224,29 @@ def plan_survey(
     risks = advice.risks(central)
     for name, members in risks.items():
         stakes = with_group(stakes, name, members)
+    try:
+        refuse_weak_joints(stakes, range_m, "the plan")
+    except UserError as error:
+        raise UserError(next(iter(advice.spacing(stakes, central)), str(error))) from error
     warnings += advice.warnings(stakes, central, risks)
     warnings += terrain.warnings()
-    return Plan(outline, Survey(stakes, settings), central, warnings, terrain, max_slope_deg, margins(central, rng))
+    made = outline, Survey(stakes, settings), central, warnings, terrain, max_slope_deg, margins(central, rng)
+    return Plan(*made, is_speed_known=bool(velocity) or max_speed_m_per_day is not None)
+
+
+def _speed_bound(fastest_m_per_day: float, stated_m_per_day: float | None) -> float:
+    if stated_m_per_day is None:
+        return max(TerrainSheet.max_speed_m_per_day, math.ceil(SPEED_MARGIN * fastest_m_per_day))
+    if stated_m_per_day < fastest_m_per_day:
+        raise UserError(f"--max-speed is {stated_m_per_day:g} m a day, but a stake moves at {fastest_m_per_day:.3g}")
+    return stated_m_per_day
 
 
 def _stakes_at(
     xy: np.ndarray, z: np.ndarray, flow: np.ndarray, gps: int, range_m: float, rng: np.random.Generator
 ) -> tuple[Stakes, np.ndarray]:
     """With their receivers chosen; and their links."""
-    count, links = len(xy), cKDTree(np.column_stack([xy, z])).query_pairs(range_m, output_type="ndarray")
+    count, links = len(xy), links_of(np.column_stack([xy, z]), range_m)
     has_gps = np.isin(np.arange(count), least_variance(xy, links, gps, rng))
     (x, y), (vx, vy) = xy.T, flow.T
     return Stakes(numbered_ids(count), x, y, z, has_gps, vx, vy, np.zeros(count), [()] * count), links
@@ -257,8 +285,8 @@ def _gentle_ice(ice: shapely.Geometry, steep: shapely.Geometry, range_m: float) 
     gentle &= shapely.union_all(kept)
     if gentle.area < LEAST_GENTLE_SHARE * ice.area:
         raise UserError(
-            f"{steep.area / ice.area:.0%} of the ice is over the slope limit, and no stake is put there; "
-            "check the elevations' unit, or raise --max-slope"
+            f"{steep.area / ice.area:.0%} of the ice is over the slope limit or has no elevations, and no stake is "
+            "put there; check the elevations' unit and extent, or raise --max-slope"
         )
     return gentle
 

@@ -46,6 +46,14 @@ class _Band(NamedTuple):
         tags = {key.lower(): text for key, text in (self.raster.tags() | self.raster.tags(self.number)).items()}
         return next((tags[key] for key in keys if key in tags), "")
 
+    def read(self, **where: Any) -> np.ma.MaskedArray:
+        """GDAL masks by an alpha band only if that holds bytes, which one beside a band of floats does not."""
+        cells = self.raster.read(self.number, masked=True, **where)
+        for number, meaning in enumerate(self.raster.colorinterp, 1):
+            if meaning.name == "alpha":
+                cells[self.raster.read(number, **where) == 0] = np.ma.masked
+        return cells
+
     @property
     def name(self) -> str:
         return self.tag("netcdf_varname") or self.raster.descriptions[self.number - 1] or ""
@@ -85,7 +93,8 @@ def read_raster(
         with warnings.catch_warnings(action="ignore"), ExitStack() as stack:
             whole = stack.enter_context(rasterio.open(file))
             parts = [stack.enter_context(rasterio.open(name)) for name in whole.subdatasets] or [whole]
-            bands = _choose(file, [_Band(part, n) for part in parts for n in part.indexes], columns, variable)
+            bands = [_Band(part, n) for part in parts for n in part.indexes if part.colorinterp[n - 1].name != "alpha"]
+            bands = _choose(file, bands, columns, variable)
             for band in bands if whole.driver == "netCDF" else ():
                 refuse_misread_axes(file, band.name)
             crs = _crs_of(bands[0], outline)
@@ -166,12 +175,12 @@ def _cells(file: Path, band: _Band, column: str, crs: CRS, outline: Outline, sid
         if (span > 0).all():
             width, height = np.minimum(span, side).astype(int)
             with rasterio.open(raster.name, OVERVIEW_LEVEL="NONE") as own:  # pyramids may be an older file's
-                cells = own.read(band.number, window=Window(*low, *span), out_shape=(height, width), masked=True)
+                cells = band._replace(raster=own).read(window=Window(*low, *span), out_shape=(height, width))
             if keep_voids and (span > side).any():
                 cells[_voids(band, column, low.astype(int), span.astype(int), width, height)] = np.ma.masked
             down, along = np.mgrid[-1 : height + 1, -1 : width + 1].reshape(2, -1) + 0.5
             x, y = raster.transform * (low[0] + along * span[0] / width, low[1] + down * span[1] / height)
-            pieces.append([x, y, np.pad(cells.astype(float).filled(np.nan), 1, constant_values=np.nan).ravel()])
+            pieces.append([x, y, np.pad(np.ma.filled(cells.astype(float), np.nan), 1, constant_values=np.nan).ravel()])
     if not pieces:
         raise NoOverlapError(f"{file}: read as {crs.name}, the raster does not overlap the outline")
     x, y, stored = np.hstack(pieces)
@@ -193,8 +202,8 @@ def _voids(band: _Band, column: str, low: np.ndarray, span: np.ndarray, width: i
     extremes = np.empty((2, height, width))
     for strip in np.array_split(np.arange(height), min(height, span.prod() // _STRIP_CELLS + 1)):
         top, bottom = rows[strip[0]], rows[strip[-1] + 1]
-        cells = band.raster.read(band.number, window=Window(low[0], low[1] + top, span[0], bottom - top), masked=True)
-        values = cells.astype(float).filled(np.nan)
+        cells = band.read(window=Window(low[0], low[1] + top, span[0], bottom - top))
+        values = np.ma.filled(cells.astype(float), np.nan)
         for extreme, pick in zip(extremes, (np.minimum, np.maximum), strict=True):
             extreme[strip] = pick.reduceat(pick.reduceat(values, rows[strip] - top, axis=0), columns, axis=1)
     return np.isnan(without_fill(extremes, column)).any(axis=0)

@@ -20,6 +20,7 @@ CANDIDATES = 4000
 MOST_WEIGHED = 300  # further receivers only fill the widest gaps
 STAKE_DRAWS = 120_000  # a large survey gets fewer draws, to keep stakes times draws near this
 LEAST_PIECE = 0.1  # of the stakes per receiver; a smaller separate piece gets none
+RECEIVER_LINKS = 4  # on fewer, a receiver can hide a blocked path or a faulty radio, and move its district
 TETHER_M = 1000.0  # what a stake that nothing holds counts as
 _BLOCK = 16  # members solved at a time, which bounds memory
 _SHEET = DataSheet()
@@ -28,10 +29,11 @@ FIX_SIGMA_M = float(np.hypot(_SHEET.gps.sigma_m, _SHEET.gps.bias_sigma_m))
 
 
 def least_variance(xy: np.ndarray, links: np.ndarray, count: int, rng: np.random.Generator) -> np.ndarray:
-    """Indices of `count` stakes."""
-    piece = pieces(len(xy), links)
-    picks = _triangles(xy, links, piece, count)
-    held = np.flatnonzero(np.isin(piece, piece[picks]))
+    """Indices of `count` stakes, each with `RECEIVER_LINKS` if so many have them."""
+    piece, is_linked = pieces(len(xy), links), np.bincount(links.ravel(), minlength=len(xy)) >= RECEIVER_LINKS
+    is_linked |= is_linked.sum() < count
+    picks, linked = _triangles(xy, links, piece, is_linked, count), np.flatnonzero(is_linked)
+    held = linked[np.isin(piece[linked], piece[picks])]
     ranges = _range_jacobian(xy, links)
     weighed = max(len(picks), min(count, MOST_WEIGHED, len(held)))
     draws = int(np.clip(STAKE_DRAWS / len(xy), 2, DRAWS))
@@ -39,14 +41,16 @@ def least_variance(xy: np.ndarray, links: np.ndarray, count: int, rng: np.random
     for done in tqdm(batches, desc="placing GPS", unit="batch", delay=2, leave=False, disable=None):
         some = rng.permutation(np.setdiff1d(held, picks))[:CANDIDATES]
         picks += some[_best(_draw_errors(ranges, picks, some, rng), done - len(picks))].tolist()
-    return np.r_[picks, sites.farthest(xy, count - weighed, xy[picks])].astype(int)
+    return np.r_[picks, linked[sites.farthest(xy[linked], count - weighed, xy[picks])]].astype(int)
 
 
 def further_receivers(
     xy: np.ndarray, links: np.ndarray, picks: list[int], count: int, rng: np.random.Generator
 ) -> list[int]:
     """Where the next ones would go, in order."""
-    some = rng.permutation(np.setdiff1d(np.arange(len(xy)), picks))[:CANDIDATES]
+    counts = np.bincount(links.ravel(), minlength=len(xy))
+    linked = np.flatnonzero(counts >= min(RECEIVER_LINKS, counts.max()))
+    some = rng.permutation(np.setdiff1d(linked, picks))[:CANDIDATES]
     if not len(some):
         return []
     return some[_best(_draw_errors(_range_jacobian(xy, links), picks, some, rng), min(count, len(some)))].tolist()
@@ -57,14 +61,14 @@ def pieces(count: int, links: np.ndarray) -> np.ndarray:
     return connected_components(coo_array((np.ones(len(links)), links.T), (count, count)), directed=False)[1]
 
 
-def _triangles(xy: np.ndarray, links: np.ndarray, piece: np.ndarray, count: int) -> list[int]:
+def _triangles(xy: np.ndarray, links: np.ndarray, piece: np.ndarray, is_linked: np.ndarray, count: int) -> list[int]:
     """A wide triangle on each piece that is worth three receivers. A linearised network cannot see mirrors."""
-    sizes, neighbours = np.bincount(piece), np.bincount(links.ravel(), minlength=len(xy))
+    sizes, neighbours = np.bincount(piece[is_linked]), np.bincount(links.ravel(), minlength=len(xy))
     picks: list[int] = []
     for label in np.argsort(-sizes, kind="stable")[: min(count // 3, 1 + count // 6) or 1]:
         if picks and sizes[label] < max(4, LEAST_PIECE * len(xy) / count):
             break
-        members = np.flatnonzero(piece == label)
+        members = np.flatnonzero((piece == label) & is_linked)
         firm = members[neighbours[members] >= np.quantile(neighbours[members], 0.25)]
         ends = firm[sites.farthest(xy[firm], 1, xy[firm[:1]])]
         ends = np.r_[ends, firm[sites.farthest(xy[firm], 1, xy[ends])]]

@@ -1,6 +1,6 @@
 """The outline and the slope, which `plan` leaves with a scenario: ground that no stake can make clear."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -65,12 +65,16 @@ class Terrain(NamedTuple):
 
 
 def read_terrain(
-    outline: Path | None, elevation: Path | None, crs: str | None, stakes_xy: Callable[[], np.ndarray]
+    outline: Path | None,
+    elevation: Path | None,
+    crs: str | None,
+    stakes_xy: Callable[[], np.ndarray],
+    choice: Sequence[str] | None = None,
 ) -> Terrain:
-    """`stakes_xy` gives the places near which slope matters."""
+    """`stakes_xy` gives the places near which slope matters. `choice` is as for `read_outline`."""
     if outline is None or crs is None:
         return Terrain()
-    read = read_outline(outline)
+    read = read_outline(outline, choice=choice)
     there = Transformer.from_crs(read.crs, crs, always_xy=True).transform(*read.ice.centroid.coords[0])
     move = between(read.crs, crs, (*there, *there), outline)[0]
     ice = shapely.make_valid(shapely.transform(read.ice, move, interleaved=False), method="structure")
