@@ -10,6 +10,15 @@ import click
 
 from icestake.errors import UserError
 
+READERS = {  # who needs each command, in the order of their work
+    "To plan and simulate a survey": ("plan", "run", "check"),
+    "For teams on the ice": ("status", "map", "route", "handheld", "inspect"),
+    "For the office": ("import", "crevasses", "export", "readings"),
+    "To plant and look after real stakes": ("provision", "mark", "stake", "settings", "air"),
+    "To talk to a running survey": ("ask", "submit", "collect"),
+    "To run a cluster": ("host", "replace", "retire", "unblock"),
+}
+
 
 class Commands(click.Group):
     """Imports a subcommand only when it is asked for."""
@@ -29,6 +38,13 @@ class Commands(click.Group):
         if cmd_name not in self.list_commands(ctx):
             return None
         return importlib.import_module(f"{__name__}.{cmd_name}").command
+
+    def format_commands(self, ctx: click.Context, formatter: click.HelpFormatter) -> None:
+        width = max(map(len, self.list_commands(ctx)))
+        for reader, names in READERS.items():
+            commands = ((name, each) for name in names if (each := self.get_command(ctx, name)))
+            with formatter.section(reader):
+                formatter.write_dl([(name.ljust(width), each.get_short_help_str(200)) for name, each in commands])
 
     def invoke(self, ctx: click.Context) -> Any:
         try:
