@@ -68,6 +68,9 @@ class _Stake:
         self._mapper = Mapper(*parts, model, wire.survey_seed(model))
         self._own, self._duplicates, self._held = own, Duplicates(config.sheet.radio), []
 
+    def read_gauges(self, gauges):
+        pass
+
     def listen(self, now_s, frames, fixes, timer_s):
         self._now_s = now_s
         self._budget.refill(now_s)
@@ -91,6 +94,7 @@ class _Stake:
         return Output(payloads, estimate, [], [], relay_on=self._mapper.relay_on)
 
     def relay(self, now_s, frames, timer_s):
+        self._budget.refill(now_s)
         return self._mapper.relay(now_s, frames)
 
     def _map(self, number, estimate):

@@ -40,7 +40,7 @@ def contest(radio: RadioSheet, heard: int, message_bytes: int, is_busy: bool, se
         budget.refill(START_S + 7.5 * step)
         if is_wake and message_bytes:
             budget.spend(count := budget.available // message_bytes * message_bytes)
-            budget.is_saving = True
+            budget.wanted_bytes = message_bytes
             totals[Service.SURVEY] += count / ROUNDS
         for service, count in spend_all(budget, map_budget, rng).items():
             totals[service] += count / ROUNDS

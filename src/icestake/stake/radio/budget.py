@@ -29,6 +29,7 @@ class Budget(Bucket):
         super().__init__(radio, round_s, now_s)
         self.is_needed = False  # for readings that are at risk, so nothing is set aside or left over
         self.is_saving = False  # for a frame of the survey's, so nothing is left over for the uplink
+        self.wanted_bytes = 0  # what that frame costs
         self.is_overdue = False  # the stake has also been silent for long, so tiles get only what is set aside
         self.is_busy = False  # with a mesh that steps in every round ...
         self.busy_share = 0.0  # ... so that only this share of the refill is set aside
@@ -77,7 +78,8 @@ class Budget(Bucket):
             gain = passed_s * air.share_bytes_per_s(gain / passed_s)
             air_bytes = lambda load: passed_s * air.share_bytes_per_s(gain / passed_s, load)  # noqa: E731
         super()._pour(gain, passed_s, most)
-        self.shares.earn(gain, self._level, self.is_saving, air_bytes)
+        wanted = self.wanted_bytes + self.recant_aside if self.wanted_bytes else 0
+        self.shares.earn(gain, self._level, wanted, air_bytes)
         share = self.busy_share if self.is_busy else ASIDE_SHARE
         if self.is_needed or self.is_behind or not share:
             self.aside = 0

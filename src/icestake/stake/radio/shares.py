@@ -43,13 +43,15 @@ class Shares:
         share = SHARES[service]
         self._most[service] = max(share.bucket * self._depth, share.refill * self._round_bytes)
 
-    def earn(self, gain: float, level: float, is_saving: bool, air_bytes: Callable[[float], float] | None) -> None:
-        """After a refill. A survey that `is_saving` for a long message may claim the whole bucket.
+    def earn(self, gain: float, level: float, wanted: int, air_bytes: Callable[[float], float] | None) -> None:
+        """After a refill. The survey may claim as many bytes as it has `wanted` for one message.
 
         `air_bytes` gives this stake's part of a load in that time, if frames collide.
         """
         for service, share in enumerate(SHARES):
-            most = self._depth if is_saving and service == Service.SURVEY else self._most[service]
+            most = self._most[service]
+            if service == Service.SURVEY:  # with what it earns until its next wake
+                most = max(most, wanted + share.refill * self._round_bytes)
             self._claims[service] = min(self._claims[service] + share.refill * gain, most, level)
             level -= self._claims[service]
             more = air_bytes(share.load) if air_bytes and share.load else self._depth

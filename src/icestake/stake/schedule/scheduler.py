@@ -83,6 +83,7 @@ class Speaker:
         pressing |= timetable is not None and timetable.must_speak
         payloads: list[bytes] = []
         self._budget.is_saving = self._budget.is_overdue = False
+        self._budget.wanted_bytes = 0
         if not pressing and now_s < ledger.idle_until_s:
             return payloads
         if framer.calm and any(item.kind == wire.BASELINES and item.eager > item.sends + 1 for item in items):
@@ -101,8 +102,8 @@ class Speaker:
             rider = self._rider(items) if hurried else 0
             first = outbox.size(items[0]) if items and not hurried else rider
             told = timetable.size if timetable else 0
-            if room < min(for_ledger + first + told, self._most_room):
-                self._budget.is_saving = True
+            if room < (wanted := min(for_ledger + first + told, self._most_room)):
+                self._budget.is_saving, self._budget.wanted_bytes = True, framer.cost(wanted)
                 self._budget.is_overdue = outbox.round >= self._spoke + YIELDING_ROUNDS
                 break  # save up, so that small records cannot starve a large one
             if max(for_ledger, first) <= framer.whole_body >= LEAST_WHOLE_BYTES:
