@@ -49,6 +49,13 @@ def test_status_gives_each_figure(troubled):
         assert words in text
 
 
+def test_a_stake_without_room_for_spares_needs_a_collection(troubled):
+    with RecordWriter(troubled, "later") as writer:
+        writer.alarm(8.0, "s7", "s7", "spares", True)
+    assert ask(troubled, "--json")["collection"]["no_room_for_spares"] == ["s7"]
+    assert "NEEDED: 1 have no room for spare copies" in ask(troubled)
+
+
 def test_of_a_long_record_only_the_end_is_read(troubled, monkeypatch):
     monkeypatch.setattr(status, "MOST_STAKE_ROUNDS", 300)
     found = ask(troubled, "--json")

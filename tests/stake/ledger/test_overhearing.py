@@ -15,6 +15,8 @@ from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.ledger.overhearing import FOLLOWED
 from icestake.stake.ledger.records import Cargo, Reply
 from icestake.stake.ports import Reading, address
+from icestake.storage.collected import read_collected, save_collected
+from icestake.storage.holdings import held_table
 from icestake.storage.memory import MemoryDisk
 from tests.stake import net as bench
 from tests.stake.ledger.net import ROUND_S, Net
@@ -136,6 +138,14 @@ def test_a_crew_gets_each_overheard_copy_once_which_frees_it_and_no_gateway_does
     assert not any(node.overheard() or node.ledger.uncollected()[0] for node in net.nodes)
 
 
+def test_a_collection_saves_one_bystanders_copy_of_a_reading_and_none_beside_an_ends(tmp_path):
+    at_end, lone = Reading(A, B, 20.0, 45.0), Reading(A, B, 30.0, 45.0)
+    held = [("x", [at_end, lone]), ("a", [at_end]), ("y", [at_end, lone]), ("b", [at_end])]
+    save_collected(tmp_path, "crew", 60.0, held_table(held, {A: "a", B: "b"}))
+    rows = read_collected([tmp_path]).to_pylist()
+    assert [(row["stake"], row["t_s"]) for row in rows] == [("a", 20), ("b", 20), ("x", 30)]
+
+
 def test_word_that_the_office_has_a_reading_frees_only_an_overheard_copy():
     ledger = Ledger(OWN, disk := MemoryDisk("own"), ROUND_S, 0.0)
     overheard, spare = Reading(A, B, 20.0, 45.0), Reading(A, B, 30.0, 45.0)
@@ -154,32 +164,38 @@ def test_in_a_crowd_only_a_dozen_keep_each_reading():
     assert keepers.keys() == acknowledged(net) and set(keepers.values()) == {FOLLOWED - 1, FOLLOWED}
 
 
-def test_a_stake_out_of_room_drops_far_links_copies_first_and_tells_when_it_drops_near_ones(monkeypatch):
+def test_a_stake_out_of_room_drops_a_silent_stakes_readings_last_and_tells_only_of_that(monkeypatch):
     monkeypatch.setattr(broadcast_replicas, "MOST_QUIET", 80)
     ledger = Ledger(OWN, disk := MemoryDisk("own"), ROUND_S, 0.0)
 
-    def told(a, first_s, count):
-        readings = [Reading(a, B, float(first_s + count - each), 45.0) for each in range(count)]
+    def told(teller, a, first_s, count, now_s):
+        readings = [Reading(a, B, float(first_s + each), 45.0) for each in range(count)]
         for reading in readings:
-            say(ledger, A, wire.pack_spare(0, [reading], 200, is_local=True)[0])
+            say(ledger, teller, wire.pack_spare(0, [reading], 200, is_local=True)[0], now_s)
+        assert len(list(disk)) <= 80
         return set(readings)
 
-    near = told(A, 0, 60)
-    told(A + 1, 1000, 200)
-    assert near <= set(disk) and len(list(disk)) <= 80 and not ledger.is_short_of_room
-    newest = told(A, 2000, 60)
-    assert newest <= set(disk) and len(list(disk)) <= 80 and ledger.is_short_of_room
+    dead, alive, far = A, A + 1, A + 2
+    lone, near = told(dead, dead, 0, 30, 60.0), told(alive, alive, 100, 30, 9000.0)
+    told(alive, far, 200, 200, 9000.0)
+    assert lone | near <= set(disk)
+    newest = told(alive, alive, 500, 40, 9000.0)
+    assert lone | newest <= set(disk) and not ledger.is_short_of_room
+    told(alive, dead, 600, 60, 9000.0)
+    assert ledger.is_short_of_room
 
 
 def test_a_stake_without_room_for_spares_raises_an_alarm_until_it_is_collected(monkeypatch):
-    monkeypatch.setattr(broadcast_replicas, "MOST_QUIET", 8)
-    net = bench.Net(bench.grid(3)).run(30)
+    monkeypatch.setattr(broadcast_replicas, "MOST_LIMITS", 0)
+    net = bench.Net(bench.grid(3)).run(5)
+    spare, _ = wire.pack_spare(broadcast_replicas.RELAYS, [Reading(A, B, 20.0, 45.0)], 200)
+    net.stakes["1,1"].life.ledger.hear(A, spare, 5 * ROUND_S)
+    net.run(20)
 
     def said():
         return [each.raised for output in net.outputs["1,1"] for each in output.alarms if each.kind == "spares"]
 
     assert said() == [True]
-    monkeypatch.undo()
     assert net.stakes["1,1"].collected(net.stakes["1,1"].uncollected()[1])
     net.run(20)
     assert said() == [True, False]

@@ -52,14 +52,15 @@ def test_bystanders_still_count_in_the_census_of_the_air():
     assert len(crowd(collisions=True).run(125).stakes[LISTENER]._budget._air._heard) == len(PLACES) - 1
 
 
-def test_hardly_a_frame_is_opened_but_those_of_peers(monkeypatch):
+def test_hardly_a_frame_is_opened_but_those_of_peers_and_of_the_dozen_that_it_overhears(monkeypatch):
     net, sift, heard, opened = crowd().run(10), Crowd.sift, [], []
     stake = net.stakes[LISTENER]
 
     def noted(self, frames, now_s):
         kept = sift(self, frames, now_s)
         for log, some in ((heard, frames), (opened, kept)) if self is stake.life._crowd else ():
-            log += [each for each in some if int.from_bytes(each.payload[1:7], "little") not in stake.neighbours.peers]
+            known = {*stake.neighbours.peers, *stake.life.ledger.overhearer.followed[:12]}
+            log += [each for each in some if int.from_bytes(each.payload[1:7], "little") not in known]
         return kept
 
     monkeypatch.setattr(Crowd, "sift", noted)

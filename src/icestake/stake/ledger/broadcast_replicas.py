@@ -21,12 +21,13 @@ from icestake.stake.ledger import records as wire
 from icestake.stake.ledger.capacity import BULK_ROUNDS, MOST_TRIES, Means
 from icestake.stake.ledger.disk import Changes, Disk, DiskError, Entry, log_order
 from icestake.stake.ledger.packing import rough_bytes
+from icestake.stake.ledger.replicas import MISSING_ROUNDS
 from icestake.stake.ledger.senders import Senders
 from icestake.stake.ports import ADDRESS_BYTES, Reading
 
 RELAYS, RELAYS_AGAIN = 255, 4  # by stakes to which they are new: from the end, and after a restart
 SAYINGS = 3
-MOST_QUIET = 8192  # copies: a season's overheard readings at twelve neighbours, in half a megabyte of the disk
+MOST_QUIET = 8192  # copies: what twelve neighbours with full logs offer on the default radio; 0.4 MB of the disk
 BYTES_SHARE, CREDIT_ROUNDS = 2 / 3, 5  # of a stake's, at most; one that slept may catch up on so many rounds
 YIELD_ROUNDS = 10  # to the refills and beliefs that follow a restart
 MOST_LIMITS = 4  # a stake takes spares up to so many times its limit, over the root of the hops that they have come
@@ -125,7 +126,7 @@ class Spares:
         with suppress(DiskError):  # nothing rests on these, so the next commit of readings can report it
             self._store((each for each in overheard if each not in self._quiet), is_quiet=True)
             if len(self._quiet.hashes) > MOST_QUIET:
-                self._make_room()
+                self._make_room(now_s)
         return [_NO_ROOM] if self.is_short and not was_short else []
 
     def say_again(self, now_s: float) -> None:
@@ -191,14 +192,19 @@ class Spares:
             self._note(entries, is_held=True)
         return new
 
-    def _make_room(self) -> None:
-        """Drops an eighth of the quiet copies: those of links out of earshot first, and the oldest first."""
-        quiet = sorted((each for each in self.entries if each.unconfirmed), key=self._is_of_earshot)
-        self._drop(dropped := quiet[: MOST_QUIET // 8])
-        self.is_short |= any(map(self._is_of_earshot, dropped))
+    def _make_room(self, now_s: float) -> None:
+        """Drops an eighth of the quiet copies, the oldest first. Links in earshot go later, and any at risk last."""
+        senders, since_s = self._senders, now_s - MISSING_ROUNDS * self._round_s
+        at_risk = {
+            end for end, at_s in senders.heard_s.items() if at_s < since_s or wire.began_empty(senders.stamp_of(end))
+        }
 
-    def _is_of_earshot(self, entry: Entry) -> bool:
-        return self._is_near(_ends(entry.reading))
+        def worth(entry: Entry) -> tuple[bool, bool]:
+            return not at_risk.isdisjoint(ends := _ends(entry.reading)), self._is_near(ends)
+
+        dropped = sorted((each for each in self.entries if each.unconfirmed), key=worth)[: MOST_QUIET // 8]
+        self._drop(dropped)
+        self.is_short |= any(worth(each)[0] for each in dropped)
 
     def _drop(self, entries: list[Entry]) -> None:
         self._disk.commit(Changes(drop=entries))
