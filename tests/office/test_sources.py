@@ -186,6 +186,13 @@ def test_another_value_for_a_reading_is_reported_and_neither_counts_nor_replaces
     assert [(row["range_m"], row["count"]) for row in desk.rows()["acks"]] == [each[1:] for each in values(readings)]
 
 
+def test_a_rounded_list_from_before_checksums_and_ranges_in_ids_doubles_no_reading(desk):
+    path = desk.listing("crew.csv", readings := some(0, 8)[1::2])
+    saved = saved_again(path, lambda row: rounded(1)([row[0], row[1].partition("@")[0], *row[2:]]), 10)
+    assert f"{saved} gives 4 readings otherwise" in desk.take(path, saved).output
+    assert desk.held() == values(readings)
+
+
 def test_a_key_is_one_reading_on_whichever_day_it_comes(desk):
     first = some(0, 1)[0]._replace(key="tape")
     assert desk.take(desk.listing("1.csv", [first]), desk.listing("2.csv", [first._replace(t_s=9e5)])).exit_code == 0
@@ -216,7 +223,7 @@ def test_a_restore_during_an_import_is_noticed_and_the_next_import_mends_it(desk
 
     def restoring(*_):
         shutil.copytree(backup, desk.root / "office", dirs_exist_ok=True)
-        return some(6, 12)
+        return some(6, 12), True
 
     with monkeypatch.context() as patch:
         patch.setattr(importing, "read_crew_list", restoring)

@@ -70,8 +70,10 @@ def read_host_log(path: Path, scenario: Scenario, belonging: Belonging, problems
     return readings
 
 
-def read_crew_list(path: Path, scenario: Scenario, belonging: Belonging, problems: list[str]) -> list[Reading]:
-    """A measured reading's id must agree with its ends, its time and its range."""
+def read_crew_list(
+    path: Path, scenario: Scenario, belonging: Belonging, problems: list[str]
+) -> tuple[list[Reading], bool]:
+    """Its readings, and whether it has checksums. A measured one's id must agree with its ends, time and range."""
     rows, unsound, is_whole = read_list(path)
     if rows and "survey" not in rows[0]:
         belonging.refuse_unmarked(path)
@@ -90,7 +92,7 @@ def read_crew_list(path: Path, scenario: Scenario, belonging: Belonging, problem
         problems.append(f"{path} ends with its header, so it may be cut short; copy it again, or remove it")
     elif not is_whole:
         problems.append(f"{path} lacks some of the rows that it was written with; the others were taken")
-    return readings
+    return readings, all("check" in row for row in rows)
 
 
 def _reading(row: dict[str, Any], ids: Container[str]) -> Reading | None:

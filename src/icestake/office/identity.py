@@ -4,7 +4,7 @@ from collections import defaultdict
 
 import pyarrow as pa
 
-from icestake.stake.ledger.disk import DERIVED_ID
+from icestake.stake.ledger.disk import DERIVED_ID, stem_of
 
 _DECIMALS = 6  # finer than any instrument, and coarser than what a spreadsheet keeps
 
@@ -12,15 +12,18 @@ _DECIMALS = 6  # finer than any instrument, and coarser than what a spreadsheet 
 def sift_readings(held: pa.Table, new: pa.Table) -> tuple[pa.Table, pa.Table]:
     """The new rows that may join those held, and those that have the id of another and differ from it.
 
-    A repeat adds only its time of arrival.
+    A repeat adds only its time of arrival. An id without a range names every reading of its stem.
     """
     known: dict[str, list[dict]] = defaultdict(list)
     for row in held.to_pylist():
-        known[row["reading"]].append(row)
+        known[stem_of(row["reading"])].append(row)
     taken, conflicts = [], []
     for row in new.to_pylist():
-        if not (namesakes := known[row["reading"]]):
-            namesakes.append(row)
+        namesakes = kin = known[stem := stem_of(row["reading"])]
+        if stem != row["reading"]:
+            namesakes = [each for each in kin if each["range_m"] == row["range_m"]]
+        if not namesakes:
+            kin.append(row)
             taken.append(row)
         elif first := next((each for each in namesakes if _value(each) == _value(row)), None):
             taken.append(first | {"collected_s": row["collected_s"]})

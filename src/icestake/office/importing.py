@@ -99,9 +99,12 @@ class _Import:
                 intake.add_readings(readings)
                 self._offers += [(path, each) for each in offers]
                 self.files += 1
+            elif kind == Kind.LIST:
+                readings, is_checked = read_crew_list(path, self._scenario, self._belonging(path), self._problems)
+                intake.add_readings(readings, is_checked=is_checked)
+                self.files += 1
             else:
-                read = read_crew_list if kind == Kind.LIST else read_host_log
-                intake.add_readings(read(path, self._scenario, self._belonging(path), self._problems))
+                intake.add_readings(read_host_log(path, self._scenario, self._belonging(path), self._problems))
                 self.files += 1
         except OSError as error:
             raise UserError(f"{path} cannot be read: {error.strerror}") from error

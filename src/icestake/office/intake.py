@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from icestake.office.audits import unmet
 from icestake.office.spool import Arrival, Label
@@ -15,6 +16,7 @@ from icestake.record.tables import SCHEMAS
 from icestake.stake.ports import Reading, address
 from icestake.stake.uplink import parcels, renewals
 from icestake.storage.holdings import HELD, held_table
+from icestake.storage.reading_ids import stems
 
 RESTART = "restart"  # a kind of row in `reported/`
 MOST_AHEAD_S = 3600.0  # a report that is dated so long after it arrived was made by a wrong clock
@@ -49,6 +51,7 @@ class Intake:
         self._rows: dict[str, list[dict[str, Any]]] = defaultdict(list)
         self.readings: list[Reading] = []
         self._readings_s: list[float | None] = []
+        self._is_checked: list[bool] = []
         self.audits: list[parcels.Audit] = []
         self.strangers: set[int] = set()  # stakes that the scenario lacks. Nothing that names one is taken
         self.unreadable = 0  # parcels
@@ -75,10 +78,11 @@ class Intake:
         short = unmet(audits, office, self.readings, self._ids) if audits else []
         return [parcels.code_of(parcels.pack_audit(each)) for each in short]
 
-    def add_readings(self, readings: list[Reading], received_s: float | None = None) -> bool:
-        """Whether all were taken."""
+    def add_readings(self, readings: list[Reading], received_s: float | None = None, is_checked: bool = True) -> bool:
+        """Whether all were taken. Unless a checksum vouches for their ranges, their ids go without them."""
         known = [each for each in readings if self._knows(each.a, each.b)]
         self.readings += known
+        self._is_checked += [is_checked] * len(known)
         self._readings_s += [received_s] * len(known)
         return len(known) == len(readings)
 
@@ -87,6 +91,8 @@ class Intake:
         tables = {name: pa.Table.from_pylist(self._rows[name], schema) for name, schema in TABLES.items()}
         if self.readings:
             held = held_table([(self._ids[each.a], [each]) for each in self.readings], self._ids)
+            ids = pc.if_else(self._is_checked, held["reading"], stems(held["reading"]))
+            held = held.set_column(held.column_names.index("reading"), "reading", ids)
             received_s = pa.array(self._readings_s, pa.float64())
             tables["collected"] = held.append_column("collected_s", received_s)
         return tables

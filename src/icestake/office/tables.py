@@ -18,7 +18,7 @@ from icestake.record.office_parts import ALARMS_PART, Count, footer, read_counts
 from icestake.stake.ledger.disk import DERIVED_ID
 from icestake.stake.ports import DAY_S
 from icestake.storage import parquet
-from icestake.storage.reading_ids import as_recorded
+from icestake.storage.reading_ids import as_recorded, stems
 
 _READING, _MOMENT = ["reading", "range_m"], ["t_s", "stake"]
 _KEYS = {"reported": [*_MOMENT, "about", "kind", "raised"], "acks": _READING, "collected": _READING}
@@ -49,8 +49,8 @@ class Tables:
             return
         if name == "collected":
             has_keys = not all(map(DERIVED_ID.fullmatch, rows["reading"].to_pylist()))  # any other id tells its day
-            rows = as_recorded(rows, held := self._held(name, None if has_keys else _days_of(rows["t_s"])), rows)
-            rows = rows if keeps_namesakes else self._without_conflicts(rows, held)
+            held = self._held(name, None if has_keys else _days_of(rows["t_s"]))
+            rows = as_recorded(rows, held, rows) if keeps_namesakes else self._without_conflicts(rows, held)
             self._merge(name, rows)
             name, rows = "acks", _acks(rows)
         if name == "estimates":
@@ -96,7 +96,8 @@ class Tables:
         self._write_alarms()
 
     def _without_conflicts(self, rows: pa.Table, held: pa.Table) -> pa.Table:
-        rows, conflicts = sift_readings(held.filter(pc.is_in(held["reading"], rows["reading"].combine_chunks())), rows)
+        is_named = pc.is_in(stems(held["reading"]), stems(rows["reading"]).combine_chunks())
+        rows, conflicts = sift_readings(held.filter(is_named), rows)
         self._merge("conflicts", conflicts)
         self.conflicts += conflicts.to_pylist()
         return rows
