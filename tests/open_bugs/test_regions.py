@@ -6,10 +6,10 @@ from tests.open_bugs.marks import expect_failure
 from tests.stake.bootstrap.test_neck import mirrored, spur_net
 from tests.stake.gnss.test_hints import with_a_small_offset
 from tests.stake.gnss.test_poor_receivers import POOR, TOLD
-from tests.stake.gnss.test_speedometer import stormy_beyond_the_bound
 from tests.stake.gnss.test_unexcluded import thin, with_four_wrong
-from tests.stake.net import Net, grid
+from tests.stake.net import grid
 from tests.stake.plots import Plot
+from tests.stake.publish.test_bent_traverses import bent_traverse
 from tests.stake.surveys.test_stake_in_the_sim import judged
 
 
@@ -17,13 +17,6 @@ def test_a_small_shared_offset_is_seen_before_the_first_map_opens(tmp_path, requ
     scores = with_a_small_offset(tmp_path, seed=6).scores
     assert scores.covered[20:].all()
     expect_failure(request, "the first baselines are too rough to hint at it")
-    assert scores.covered.mean(axis=1).min() >= 0.9
-
-
-def test_regions_hold_in_a_storm_before_the_fixes_have_shown_that_the_ice_outruns_its_bound(tmp_path, request):
-    scores = stormy_beyond_the_bound(tmp_path, speed=14, first_round=18)[1].scores
-    assert not scores.misleading.any()
-    expect_failure(request, "a metre of travel does not disprove the bound")
     assert scores.covered.mean(axis=1).min() >= 0.9
 
 
@@ -41,27 +34,6 @@ def test_regions_hold_from_the_first_fixes_of_receivers_that_all_scatter(tmp_pat
     assert not scores.misleading.any()
     expect_failure(request, "first fixes can agree by chance, and a second has yet to show their scatter")
     assert scores.covered.mean(axis=1).min() >= 0.9
-
-
-def bent_traverse(gps, bend_m):
-    """Its links err as if its middle stood so far aside. None of those errors is as large as the data sheet's."""
-    places = {name: place for name, place in grid(16).items() if int(name.split(",")[1]) < 3}
-    net, middle = Net(places, gps), np.mean(list(places.values()))
-    radius_m, straight = middle.real**2 / (2 * bend_m), net._range_m
-    arms = {name: place - middle for name, place in places.items()}
-    bent = {name: (radius_m + z.imag) * np.exp(-1j * z.real / radius_m) for name, z in arms.items()}
-    errors_m = {
-        (a, b): abs(bent[a] - bent[b]) - abs(arms[a] - arms[b]) for a in places for b in places if net.linked(a, b)
-    }
-    assert max(map(abs, errors_m.values())) < net.sheet.ranging.link_bias_sigma_m
-    net._range_m = lambda a, b: (m := straight(a, b)) and m + errors_m[a, b]
-    return net
-
-
-def test_regions_hold_on_a_traverse_whose_links_all_happen_to_bend_it_one_way(request):
-    net = bent_traverse(("0,0", "0,2", "1,1", "14,1", "15,0", "15,2"), 4.5).run(40)
-    expect_failure(request, "regions hold about three deviations of a bend, which all its stakes share")
-    assert np.mean([net.covered(name) for name in net.places]) >= 0.9
 
 
 def test_regions_hold_the_error_of_one_receiver_of_four_that_a_bend_of_the_links_hides(request):

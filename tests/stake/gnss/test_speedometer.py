@@ -88,3 +88,9 @@ def test_a_report_to_the_office_keeps_a_raised_growth(bounds):
     estimate = Estimate(0, 0.0, 0.0, 0.0, 0.0, 0.0, growth, (Ellipse(0.0, 0.0, 2.0, 2.0, 0.0),))
     (parcel,) = parcels.pack_report(parcels.Report(1, 0.0, estimate, None, [], False), MODEL)
     assert 0.999 * growth <= parcels.unpack_report(parcel, MODEL).estimate.growth_m_per_s <= 1.05 * growth
+
+
+def test_regions_hold_in_a_storm_before_the_fixes_have_shown_that_the_ice_outruns_its_bound(tmp_path):
+    scores = stormy_beyond_the_bound(tmp_path, speed=14, first_round=18)[1].scores
+    assert not scores.misleading.any()
+    assert scores.covered.mean(axis=1).min() >= 0.9

@@ -4,7 +4,6 @@ import random
 
 import pytest
 
-from tests.open_bugs.marks import expect_failure
 from tests.stake.surveys.test_stake_in_the_sim import judged
 from tests.world.support import make
 
@@ -41,9 +40,7 @@ def test_a_block_with_receivers_and_one_link_left_finds_its_new_place(tmp_path):
     [(0, []), (10, []), (0, [crash("keep", 1)]), (0, [crash("empty", 0.5)])],
     ids=["while running", "while off", "before a restart", "before a wipe"],
 )
-def test_a_block_with_no_link_left_does_not_take_its_old_place_again(tmp_path, request, gps, off_rounds, later):
+def test_a_block_with_no_link_left_does_not_take_its_old_place_again(tmp_path, gps, off_rounds, later):
     scores = parted(tmp_path, gps, 60, off_rounds, later)
     assert not scores.misleading[130:].any() and scores.covered[-1].mean() >= 0.9
-    if (gps, later) == (BOTH_BANKS, [crash("empty", 0.5)]):
-        expect_failure(request, "for a few rounds, some stakes of the block take old or mirrored places")
     assert scores.covered[130:].mean(axis=1).min() >= 0.9

@@ -9,10 +9,12 @@ import numpy as np
 import pytest
 
 from icestake.stake.core.gaussian import Gaussian
-from icestake.stake.gnss.beacons import MAX_BEACONS
+from icestake.stake.gnss.beacons import MAX_BEACONS, PATH
+from icestake.stake.gnss.receiver import Track
+from icestake.stake.gnss.verdict import SOUND
 from icestake.stake.model import model_of
 from icestake.stake.ports import DAY_S, TerrainSheet
-from icestake.stake.publish.region import CUT_OFF_ROUNDS, HINGE_RADIUS, TWIN_RADIUS, Publisher
+from icestake.stake.publish.region import CUT_OFF_ROUNDS, FIRM_ROUNDS, HINGE_RADIUS, TWIN_RADIUS, Publisher
 from icestake.stake.publish.slack import BESIDE_BIAS, RISK, bias_m, radius, tilt_m
 from tests.stake.net import MODEL, SHEET
 
@@ -21,20 +23,22 @@ LARGE = model_of(SHEET, (-9e4, -9e4, 9e4, 9e4), 60.0)
 
 def publisher(modes, model=MODEL, mirrored=False, behind_neck=False, fixed_s=math.inf):
     belief = SimpleNamespace(modes=modes, mirrored=mirrored, confirmed=not mirrored, reseated=0, lobes=[])
+    belief.age, belief.links = FIRM_ROUNDS, 3
     beacons = SimpleNamespace(
         bound_m_per_s=model.bound_m_per_s,
         news_s=math.inf,
         fixed_s=fixed_s,
-        held={},
+        held={b"tag": SimpleNamespace(last=Track(0.0, 0j, 0j, 0.1, 0.0), verdict=SOUND, slot=0)},
         track_m2=math.inf,
         disc=lambda now_s: None,
     )
     beacons.table = np.full((MAX_BEACONS, 10), math.inf)
+    beacons.table[0, :PATH] = 0.0
     station = SimpleNamespace(unchecked=False)
     anchors = SimpleNamespace(beacons=beacons, station=station, behind_neck=behind_neck, own_fix=None, receiver=None)
     anchors.unexcluded_m = lambda now_s: 0.0
     anchors.is_vouched, anchors.disputes = lambda now_s: True, SimpleNamespace(offset_m=0.0)
-    anchors.frame, anchors.images = SimpleNamespace(may_be_mixed=False), []
+    anchors.frame, anchors.images = SimpleNamespace(may_be_mixed=False, is_wary=False), [Gaussian(0j, 0.0, 0j)]
     anchors.neck = SimpleNamespace(offset_m=0.0, play_m=lambda images: 0.0, is_free=False)
     slip = SimpleNamespace(ranged_s=None, m2=0.0, resume=lambda evidence_s: None)
     return Publisher(belief, slip, anchors, model, 0.0, frozenset()), slip
@@ -45,6 +49,7 @@ def lone(width_m, freedom=20.0, bound_m=0.0):
     return SimpleNamespace(
         assessed_s=math.inf,
         world=world,
+        width_m=width_m,
         freedom=freedom,
         bound_m=bound_m,
         behind=0j,
@@ -126,9 +131,32 @@ def test_twin_lobes_give_up_slack_only_along_the_swing_of_a_hinge(behind_neck, a
 def test_near_a_move_only_a_lone_place_that_three_links_have_held_is_published(mirrored, age, links, is_tied):
     each = publisher([lone(0.5)] * (1 + mirrored), mirrored=mirrored)[0]
     anchors, each._belief.age, each._belief.links = each._anchors, age, links
-    anchors.frame.may_be_mixed, anchors.images, anchors.beacons.disc = True, [], lambda now_s: (50j, 200.0)
+    anchors.frame.may_be_mixed, anchors.beacons.disc = True, lambda now_s: (50j, 200.0)
     (lobe,) = each.publish(0.0, True).region
     assert lobe.a == (reach_m(lone(0.5)) if is_tied else 200.0)
+
+
+@pytest.mark.parametrize("has_mode", [True, False])
+def test_a_first_image_is_not_published_before_it_has_stood_for_some_rounds(has_mode):
+    each = publisher([lone(1.5)] * has_mode)[0]
+    each._anchors.count, each._anchors.beacons.disc = 3, lambda now_s: (50j, 200.0)
+    each._belief.age = 0 if has_mode else 20  # which counts from the boot until there is a mode
+    assert [lobe.a for lobe in each.publish(0.0, True).region] == [200.0]
+
+
+def test_a_place_on_a_weak_joint_is_given_the_width_of_its_anchors_image():
+    firm, loose = (publisher([lone(width_m)])[0] for width_m in (0.8, 2.5))
+    firm._anchors.images = loose._anchors.images = [Gaussian(0j, 15.0**2, 0j)]
+    assert firm.publish(0.0, True).region[0].a == reach_m(lone(0.8)) and loose.publish(0.0, True).region[0].b > 60
+
+
+def test_a_silent_stake_outgrows_the_bound_until_fixes_have_shown_the_speed_but_stays_in_the_surveys_circle():
+    each = publisher([lone(0.5)])[0]
+    each._anchors.beacons.held.clear()
+    estimates = [each.publish(3600.0 * hour, heard=not hour) for hour in range(60 * 24)]
+    assert estimates[2].growth_m_per_s * DAY_S == pytest.approx(50, rel=0.01)
+    each.forget()
+    assert estimates[-1].region[0].a + abs(MODEL.centre) < each.publish(60 * DAY_S, False).region[0].a
 
 
 def test_a_long_silence_slows_a_regions_growth_and_each_region_holds_the_last():

@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 
 from icestake.world.scenario import load_scenario
-from tests.open_bugs.marks import expect_failure
 from tests.stake.surveys.test_stake_in_the_sim import judged
 from tests.world.support import DEFAULTS, fault, make
 
@@ -52,11 +51,8 @@ def test_a_corner_that_is_moved_nearly_out_of_earshot_gives_up_its_old_place(tmp
 @pytest.mark.parametrize(
     "case", ["folded-district", "thin-dent", "cliff", "weak-joint", "beyond-the-anchors", "distant-twins"]
 )
-def test_a_district_that_hangs_on_little_stays_in_its_regions(tmp_path, request, case):
+def test_a_district_that_hangs_on_little_stays_in_its_regions(tmp_path, case):
     report = judged(load_scenario(CASES / case / "scenario.toml"), tmp_path)
-    if case == "folded-district":
-        assert not report.scores.misleading.any() and report.scores.covered.mean(axis=1).min() > 0.89
-        expect_failure(request, "a district on few links swings further than its regions allow")
     assert report.to_json()["promises"]["honest"]["holds"], report.text()
 
 

@@ -4,17 +4,19 @@ Its track cannot tell, since that filter believes the bound. So plain lines are 
 of many lengths. A jump is no speed: a line must fit as well as the fixes' scatter allows, and better than any one jump.
 
 What is too faint for one receiver to prove is a suspicion. It raises the bound once most receivers near by have one.
+Until the fixes have shown the speed either way, a silent stake allows for the highest that they leave open.
 """
 
 import math
 from collections import deque
+from collections.abc import Sequence
 
 import numpy as np
 
 from icestake.stake.core.arrays import Floats, Points
-from icestake.stake.gnss.receiver import slow_m2
+from icestake.stake.gnss.receiver import SPEED_PRIOR, Track, slow_m2
 from icestake.stake.model import Model
-from icestake.stake.ports import Fix
+from icestake.stake.ports import DAY_S, Fix
 
 MARGIN = 2.0  # a raised bound is this many times the measured speed, as a plan's is
 WINDOWS = 8, 12, 16, 24, 32, 48, 64, 96, 128, 192, 256  # in fixes ...
@@ -23,6 +25,9 @@ SURE = 6.0  # deviations over the bound, which raise it and the alarm
 LIKELY, CLEAR = 3.5, 1.25  # so many over this many bounds raise it too, if one deviation is less than the bound
 FAINT, VAGUEST = 1.5, 2.0  # so many over `CLEAR` bounds are a suspicion, if one deviation is under this many bounds
 ROUGHEST = 2.5  # a line may leave so many times the variance of the fixes
+FASTEST_ICE_M_PER_S = 50.0 / DAY_S  # Jakobshavn Isbrae reached 46 m a day in 2012 (Joughin et al. 2014)
+OPEN = 1.65  # deviations over the receivers' mean speed that their fixes leave open: 95% on that side
+ROUNDED = 0.1  # of a track's variance: the most that its code on the air adds
 
 
 class Speedometer:
@@ -83,8 +88,7 @@ class Speedometer:
             return 0.0, 0.0
         misses = places - velocity * times_s
         left_m2 = _squares(misses) / (2 * len(misses) - 4)
-        wandered_m2 = -2.4 * math.expm1(-span_s / gps.correlation_s) * lasting_m2  # 1.2 times that between the ends
-        sigma = math.sqrt(max(left_m2, gps.sigma_m**2, 1e-4) / inertia + wandered_m2 / span_s**2)
+        sigma = math.sqrt(max(left_m2, gps.sigma_m**2, 1e-4) / inertia + _wandered(self._model, span_s) * lasting_m2)
         is_faint = sigma < VAGUEST * bound and speed > CLEAR * bound + FAINT * sigma
         if (deviations := (speed - bound) / sigma) < SURE and not is_faint:
             return 0.0, 0.0
@@ -94,6 +98,36 @@ class Speedometer:
         is_likely = deviations >= SURE or (sigma < bound and speed > CLEAR * bound + LIKELY * sigma)
         is_jump = _left_by_jump(places - velocity * (bound / speed) * times_s) < _squares(misses)
         return speed, deviations if is_likely and not is_jump else 0.0
+
+
+def open_m_per_s(model: Model, tracks: Sequence[Track], since_s: float) -> float:
+    """The highest speed that these receivers' fixes leave open, if they began by `since_s`; or 0 if within the bound.
+
+    A track's velocity is that of a plain line, shrunk towards the prior by a gain. The data sheet gives that gain,
+    and the track's own deviation bounds it, which matters if the receiver began at another time.
+    """
+    gps, prior = model.sheet.gps, (SPEED_PRIOR * model.bound_m_per_s) ** 2
+    velocity, precision, longest_s = 0j, 0.0, gps.interval_s
+    for track in tracks:
+        span_s, gain = track.t_s - since_s, 1.0 - track.speed_sigma**2 / prior
+        if span_s >= gps.interval_s:
+            inertia = span_s * (span_s + gps.interval_s) * (span_s / gps.interval_s + 2.0) / 12.0
+            variance = gps.sigma_m**2 / inertia + _wandered(model, span_s) * slow_m2(model)
+            most = gain + ROUNDED if gain > -ROUNDED else 1.0  # or the deviation stands for a finding
+            gain, longest_s = min(max(gain, prior / (prior + variance)), most), max(span_s, longest_s)
+        if gain > 0.0:
+            weight = gain / (prior * max(1.0 - gain, 1e-6))
+            velocity, precision = velocity + weight * track.velocity / gain, precision + weight
+    speed = FASTEST_ICE_M_PER_S
+    if precision:
+        shared = min(_wandered(model, longest_s) * gps.shared_sigma_m**2, len(tracks) / precision)
+        speed = min(abs(velocity) / precision + OPEN * math.sqrt(1.0 / precision + shared), speed)
+    return speed if speed > CLEAR * model.bound_m_per_s else 0.0
+
+
+def _wandered(model: Model, span_s: float) -> float:
+    """The variance that a slow error of 1 m gives a line's speed: 1.2 times what it does between the line's ends."""
+    return -2.4 * math.expm1(-span_s / model.sheet.gps.correlation_s) / span_s**2
 
 
 def _squares(misses: Points) -> float:

@@ -7,6 +7,7 @@ quadrature, and at least a common error beside the whole bias.
 
 import math
 
+from icestake.stake.bp.error_model import DILUTION, LEAST_FREEDOM
 from icestake.stake.gnss.raim import SMALL_SURVEY_M
 from icestake.stake.gnss.receiver import district_m2
 from icestake.stake.model import Model
@@ -19,6 +20,7 @@ BESIDE_BIAS = 1.5  # standard deviations: so large a bias is rare, and seldom me
 MOTION_SHARE = 0.4  # of a semi-axis of 3 deviations. The ice moves one way, and 1.8 hold 95% of the error on that side
 MOTION_BIAS_SHARE = 0.17  # of the bias too, in a survey of many districts (journal/faults/slack-in-a-silence.md)
 HELD_M = 0.75  # of a tilt's error, which every region's slack holds anyway: a quarter of a usual semi-axis
+LOOSE = 0.9, 1.3  # of a diluted error: over these widths a mode comes to rest on too few links to outvote its image
 
 
 def bias_m(model: Model, track_m2: float = math.inf) -> float:
@@ -39,6 +41,17 @@ def tilt_m(terrain: TerrainSheet, travel_m: float) -> float:
     if terrain.altimeter == "live":
         return 0.0
     return max((1.0 / math.cos(math.radians(terrain.max_slope_deg)) - 1.0) * travel_m - HELD_M, 0.0)
+
+
+def unchecked_m(model: Model, width_m: float, image_m: float, is_spanned: bool) -> float:
+    """The least semi-axis where a district shares one error that no spare link checks. It has the heaviest tail.
+
+    Between anchors in a line that is the span's bend. A mode whose links' errors are much magnified hangs on a weak
+    joint, and its particles show only the layout that it began in. The image allows for a fault at every joint.
+    """
+    low, high = (each * DILUTION * model.link_sigma_m for each in LOOSE)
+    looseness = min(max((width_m - low) / (high - low), 0.0), 1.0)
+    return radius(LEAST_FREEDOM) * max(width_m * is_spanned, image_m * looseness)
 
 
 def for_motion_m(model: Model, semi_axis_m: float, bias_m: float) -> float:
