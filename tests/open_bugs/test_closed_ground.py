@@ -1,7 +1,5 @@
 """Open bugs that close sound ground."""
 
-import numpy as np
-
 from icestake.stake.hazard_map.grid import Grid
 from icestake.stake.hazard_map.horizon import Horizon
 from tests.open_bugs.marks import expect_failure
@@ -22,15 +20,6 @@ def test_a_survey_with_fixed_altitudes_stays_open_on_an_even_slope_of_3_degrees(
     assert usable[72].mean() > 0.8
     expect_failure(request, "regions allow for the steepest slope over all the way travelled")
     assert usable[-1].mean() > 0.5
-
-
-def test_two_receivers_of_eight_on_a_wrong_datum_leave_half_the_survey_open(tmp_path, request):
-    plot = Plot(6, 4, lambda z: 0.5 + 0 * z, receivers=8)
-    fault = plot.fault("gps_error", 0, None, plot.select(np.flatnonzero(plot.gps)[:2]), offset_m=[0, 90])
-    scores = judged(plot.scenario(tmp_path, 60, fault=[fault]), tmp_path / "run").scores
-    assert not scores.misleading.any()
-    expect_failure(request, "any two that agree may be the sound ones")
-    assert scores.usable[-1].mean() > 0.5
 
 
 def test_a_handheld_keeps_a_horizon_on_a_snowmobile_at_25_km_an_hour(request):

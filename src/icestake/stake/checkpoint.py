@@ -28,7 +28,7 @@ SAVE_ROUNDS = 15
 DISPUTE_ROUNDS = 1000  # stored claims are renewed this often, long before their stamps expire
 TRACK_VALID_M = 30.0  # a track expires when the fastest ice could have moved this far ...
 CLOUD_VALID_M = 1.2  # ... and a cloud much sooner, because the ice shears the mesh out of its saved shape
-_HEAD = struct.Struct("<BH?11d")  # version, the mesh's era, whether there is a track, time, the track and the place
+_HEAD = struct.Struct("<BHB11d")  # version, the mesh's era, 1 for a track or 2 for a proven one, time, track and place
 _CLOUD_BYTES = 16 * (PARTICLES + 1)
 _ALARM_SLOT, _CHARGE_SLOT, _FROZEN_SLOT, _DISPUTE_SLOT = "gps alarm", "gps charge", "gps frozen", "gps dispute"
 _PLACE = struct.Struct("<2d")
@@ -39,6 +39,7 @@ class Checkpoint(NamedTuple):
     track: Track | None = None
     beacons: bytes = b""  # as `Beacons.remember` gave them, with the cloud
     place: Gaussian | None = None  # in the world; as it is loaded, with what the ice may have done since
+    is_proven: bool = False  # the track
 
 
 _EMPTY = Checkpoint()
@@ -57,11 +58,11 @@ def _seal(body: bytes, model: Model) -> bytes:
 def save_checkpoint(
     disk: Disk, now_s: float, evidence_s: float | None, model: Model, memo: Checkpoint = _EMPTY
 ) -> None:
-    saved, track, beacons, place = memo
+    saved, track, beacons, place, is_proven = memo
     t_s, position, velocity, noise_m, speed_sigma = track or Track(0.0, 0.0j, 0.0j, 0.0, 0.0)
     parts = position.real, position.imag, velocity.real, velocity.imag, noise_m, speed_sigma
     at = (place.mean.real, place.mean.imag, place.major_m) if place else (0.0, 0.0, 0.0)
-    data = _HEAD.pack(VERSION, saved.era if saved else 0, track is not None, now_s, t_s, *parts, *at)
+    data = _HEAD.pack(VERSION, saved.era if saved else 0, 1 + is_proven if track else 0, now_s, t_s, *parts, *at)
     if saved:
         data += saved.cloud.astype("<c16").tobytes() + beacons
     with contextlib.suppress(DiskError):  # the ledger reports a failing disk
@@ -86,7 +87,7 @@ def load_checkpoint(disk: Disk, now_s: float, model: Model) -> Checkpoint:
         saved = Saved(np.frombuffer(body, "<c16", PARTICLES + 1, offset=_HEAD.size).astype(np.complex128), era)
     track = Track(t_s, complex(x, y), complex(vx, vy), noise_m, speed_sigma) if has_track else None
     place = Gaussian(complex(*at), (width_m + moved_m / BOUND_DEVIATIONS) ** 2, 0j) if width_m else None
-    return Checkpoint(saved, track, body[_HEAD.size + _CLOUD_BYTES :], place)
+    return Checkpoint(saved, track, body[_HEAD.size + _CLOUD_BYTES :], place, has_track > 1)
 
 
 class KeptDispute:

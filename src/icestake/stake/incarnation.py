@@ -100,7 +100,8 @@ class Incarnation:
         self.neighbours = neighbours = Neighbours(own, altitude, model)
         self._crowd = Crowd(neighbours, ledger, opens_all=has_windows(model))
         self._ranger = Ranger(neighbours, ledger, budget, self._speaker, model, config.replayed)
-        self.anchors = anchors = Anchors(neighbours, outbox, model, first_frame_id)
+        mark = config.mark if config.mark and config.mark.t_s > self._moved_s else None
+        self.anchors = anchors = Anchors(neighbours, outbox, model, first_frame_id, mark)
         self._failure_detector = FailureDetector(
             neighbours, anchors.beacons, outbox, alarms, disk, model, None if move else now_s
         )
@@ -111,7 +112,7 @@ class Incarnation:
         memo = load_checkpoint(disk, now_s, model)
         if move:  # or a restart would resume from the old place
             save_checkpoint(disk, now_s, ledger.evidence_s, model, memo := Checkpoint(place=memo.place))
-        anchors.station.recall(memo.track)
+        anchors.station.recall(memo.track, memo.is_proven)
         anchors.beacons.remembered = memo.beacons
         restarted_s = now_s if now_s >= FIRST_BOOT_ROUNDS * model.round_s else None
         new_until_s = new_disk_until_s(disk, restarted_s if ledger.evidence_s is None else None)
@@ -463,7 +464,9 @@ class Incarnation:
             track = receiver.track(receiver.fixed_s) if receiver and self.anchors.station.has_been_checked else None
             saved = Saved(modes[0].rows[NOW], self.belief.choice.era)
             place = modes[0].world if self.belief.choice.confirmed else None
-            memo = Checkpoint(saved, track, self.anchors.beacons.remember(), place)
+            memo = Checkpoint(
+                saved, track, self.anchors.beacons.remember(), place, bool(receiver and receiver.is_proven)
+            )
             save_checkpoint(self._disk, self._now_s, self.ledger.evidence_s, self._model, memo)
 
     def _unheard(self) -> bool:

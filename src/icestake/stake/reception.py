@@ -45,7 +45,6 @@ class Reception:
             wire.BEACONS: self._hear_beacons,
             wire.TIE_POINT: lambda _, body: anchors.beacons.hear_tie_points(body),
             wire.DISPUTE: lambda _, body: anchors.disputes.hear(body),
-            wire.HINT: lambda _, body: anchors.hints.hear(body),
             wire.BASELINES: anchors.baselines.hear,
             wire.RANGES: anchors.frame.take_lists,
             wire.PATCH: anchors.frame.take_patch,

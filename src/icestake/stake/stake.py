@@ -9,7 +9,6 @@ from icestake.stake.clock.timekeeper import Timekeeper
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.incarnation import Incarnation
 from icestake.stake.integrity.displacement import Move
-from icestake.stake.integrity.halt import Halt
 from icestake.stake.ledger.disk import Disk
 from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS
 from icestake.stake.model import model_of
@@ -41,7 +40,6 @@ class Stake:
         self._transmitter = Transmitter(config, self._clock.budget_s)
         self._budget = self._transmitter.budget
         self.seed = survey_seed(model, config.survey)
-        self._halt = Halt(model, self._budget, self.seed)
         self._duplicates = Duplicates(config.sheet.radio)
         self._stride, self._round = Stride(config.round_s), 0
         self._reporter = Reporter(config, model, self._budget, disk, is_restart)
@@ -95,8 +93,6 @@ class Stake:
             return self.life.keep_appointment(self.timetable.appointed)
         clock, frames = self._clock, self._duplicates.sift(frames, now_s if timer_s is None else timer_s)
         frames = self._reporter.sift(frames)
-        if clock.now_s < self._halt.until_s:
-            frames = self._halt.sift(frames)
         heard, dated = clock.wake(now_s, timer_s, frames, fixes)
         old_s, self._round = clock.now_s, self._round + clock.rounds
         self._stride.note(self._round, old_s)
@@ -120,8 +116,7 @@ class Stake:
 
     def relay(self, now_s: float, frames: Sequence[Frame], timer_s: float) -> list[bytes]:
         self._clock.refill(self._transmitter, timer_s)
-        halts = self._halt.relay(frames, self.anchors.disputes) if self.now_s < self._halt.until_s else []
-        return self._transmitter.send(halts + self.life.relay(now_s, frames, timer_s))
+        return self._transmitter.send(self.life.relay(now_s, frames, timer_s))
 
     def lend(self, size_bytes: int) -> bool:
         """Between `listen` and `speak`: pays for a frame that its computer sends, if the budget has room."""
@@ -131,8 +126,6 @@ class Stake:
         return self._transmitter.end_wake(self._speak(self._transmitter.end_exchanges(ranges_m)))
 
     def _speak(self, ranges_m: Sequence[float | None]) -> Output:
-        if may_halt := self.now_s < self._halt.until_s:
-            self._halt.review(self.anchors, self.now_s)
         output = self.life.leave_appointment(ranges_m) if self._set_aside else self.life.speak(ranges_m)
         if self._set_aside:
             return output._replace(sleep=self._sleep(False))
@@ -140,8 +133,6 @@ class Stake:
             self._reporter.take_readings(self.life.read)
             self.life.read = []
         output = self._reporter.speak(self._clock.now_s, output, self.life.ledger)
-        if may_halt:
-            output = self._halt.speak(output, self.anchors.disputes)
         sleep = self._sleep(bool(output.payloads)) if self._may_sleep else None
         return output._replace(sleep=sleep) if sleep else output
 

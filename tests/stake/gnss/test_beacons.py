@@ -82,7 +82,7 @@ def test_a_track_keeps_its_time_and_place_over_any_road(number, place, velocity,
     row = radio.beacons.table[0]
     assert row[TIME] == number * ROUND_S
     assert max(abs(row[X] - place.real), abs(row[Y] - place.imag)) <= 0.501 * MODEL.position_unit_m < 1e-3
-    assert abs(complex(row[VX], row[VY]) - velocity) < 1e-3 * BOUND and 1 <= row[SPEED_SIGMA] / (0.1 * BOUND) < 1.05
+    assert abs(complex(row[VX], row[VY]) - velocity) < 2e-3 * BOUND and 1 <= row[SPEED_SIGMA] / (0.1 * BOUND) < 1.05
     assert sum(hops_m) - 1e-9 <= row[PATH] <= sum(hops_m) + 1.5 * len(hops_m)
 
 

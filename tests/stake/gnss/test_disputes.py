@@ -49,19 +49,11 @@ def test_it_takes_two_claims_to_close_a_large_survey_and_the_larger_counts(verdi
     assert Row(8).run(10, verdicts) == pytest.approx([offset_m] * 8)
 
 
-@pytest.mark.parametrize(("other", "is_shared"), [(36 + 8j, True), (-40, False), (40j, False), (400, False)])
-def test_two_receivers_that_are_left_out_are_a_dispute_if_they_are_off_alike(other, is_shared):
+def test_one_disagreement_with_unproven_witnesses_closes_a_large_survey_for_as_long_as_it_stands():
     row = Row(8)
-    assert all((each > 40) == is_shared for each in row.run(10, {0: (OUT, 40), 7: (OUT, other)}))
-    assert not any(row.run(10, {0: SOUND, 7: (OUT, other)}))
-
-
-def test_a_misfit_is_known_to_all_until_it_is_withdrawn_and_widens_no_region():
-    row = Row(8)
-    assert not any(row.run(10, {3: (Verdict(checked=False), 0j, True), 5: (SOUND, 0j, True)}))
-    assert all(each.is_claimed for each in row.stakes)
-    row.run(10, {3: Verdict(checked=False), 5: SOUND})
-    assert not any(each.is_claimed for each in row.stakes)
+    assert all(each > 40 for each in row.run(10, {7: (OUT, 40.0)}))
+    assert all(each > 40 for each in row.run(5 * LAPSE_ROUNDS, {7: (OUT, 40.0)}))
+    assert not any(row.run(10, {7: SOUND}))
 
 
 @pytest.mark.parametrize("is_withdrawn", [False, True])
@@ -102,35 +94,6 @@ def test_the_claims_of_lost_stakes_lapse_once_another_is_withdrawn():
     row = Row(6)
     row.run(5, dict.fromkeys(range(3), NEAR))
     assert not any(row.run(LAPSE_ROUNDS + 5, {2: SOUND}))
-
-
-def test_a_misfit_stands_when_the_receiver_behind_it_has_left_itself_out(monkeypatch):
-    monkeypatch.setattr(Beacons, "may_be_more", True)
-    net = Net(grid(4), gps=("0,0", "0,3", "3,0", "3,3", "1,2"))
-    wrong, listen = net.stakes["0,0"], net.stakes["0,0"].listen
-
-    def with_offset(now_s, frames, fixes):
-        return listen(now_s, frames, [fix._replace(x=fix.x + 40) for fix in fixes])
-
-    monkeypatch.setattr(wrong, "listen", with_offset)
-    net.run(18)
-    assert wrong.anchors.station.verdict.excluded
-    assert any(each.anchors.station.claim[-1] for each in net.stakes.values() if each is not wrong)
-
-
-@pytest.mark.parametrize(("bent", "is_claimed"), [([1], False), ([1, 2], True), ([0], True)])
-def test_one_faulty_baseline_is_no_misfit_but_two_that_are_off_alike_are(monkeypatch, bent, is_claimed):
-    """So is the stake's own place. The claim is made in the very wake that brings such baselines."""
-    monkeypatch.setattr(Beacons, "may_be_more", True)
-    net = Net(grid(4), gps=("0,0", "0,3", "3,0", "3,3", "1,2")).run(10)
-    anchors = net.stakes["1,2"].anchors
-    fellows = anchors.baselines.to_fellows(net.stakes["1,2"].now_s)
-    fellows.figure.places[bent] += 40
-    monkeypatch.setattr(anchors.baselines, "to_fellows", lambda _: fellows)
-    net.run(1)
-    assert anchors.disputes.is_claimed == is_claimed
-    net.run(3)
-    assert anchors.disputes.is_claimed == is_claimed
 
 
 @pytest.mark.parametrize("is_dead", [False, True])

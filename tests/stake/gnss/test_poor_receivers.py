@@ -6,10 +6,11 @@ import pytest
 from icestake.stake.gnss import raim
 from icestake.world.settings import REALISTIC
 from tests.stake.gnss.test_fix_gate import Feed
-from tests.stake.gnss.test_hints import FIGURE, PLACES
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
 
+PLACES = np.array([0, 300, 80 + 250j, 420 + 310j, -200 + 90j, 150 - 280j])
+FIGURE = raim.Figure(PLACES, np.full(6, 0.5), np.zeros(6, complex))
 POOR = {"sigma_m": 2.8, "wander_sigma_m": 2.8, "shared_sigma_m": 0.3}
 TOLD = {"gps": {"sigma_m": 0.5} | REALISTIC["gps"]}
 
@@ -30,3 +31,10 @@ def test_a_track_never_claims_less_than_the_unstated_scatter_of_its_fixes(sigma_
 def test_first_fixes_show_that_all_scatter_and_one_wrong_receiver_does_not_feign_it(sigma_m, wrong_m, least, most):
     errors = np.random.default_rng(1).normal(0, sigma_m, (100, 6, 2)) @ [1, 1j] + wrong_m * (np.arange(6) == 2)
     assert least <= sum(raim.scatter_m2(FIGURE, PLACES + each, 1e-3) > 0 for each in errors) <= most
+
+
+def test_regions_hold_from_the_first_fixes_of_receivers_that_all_scatter(tmp_path):
+    plot = Plot(5, 4, lambda z: 0.5 + 0 * z, receivers=6, seed=108)
+    scores = judged(plot.scenario(tmp_path, 20, gps=POOR, datasheet=TOLD), tmp_path / "run").scores
+    assert not scores.misleading.any()
+    assert scores.covered.mean(axis=1).min() >= 0.9

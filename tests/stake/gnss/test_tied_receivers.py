@@ -1,4 +1,4 @@
-"""Some receivers share an offset from their first fix, so nothing says which group is right."""
+"""Some receivers share an offset from their first fix. Without marks, nothing says which group is right."""
 
 import numpy as np
 import pyarrow.parquet as pq
@@ -11,6 +11,7 @@ from icestake.stake.gnss.raim import Figure, is_fold, tied_m
 from icestake.world.builtin import Layout, Survey, survey
 from icestake.world.builtin.scenarios import demo
 from icestake.world.scenario import load_scenario
+from tests.stake.gnss.test_marks import UNMARKED
 from tests.stake.plots import Plot
 
 PLACES = np.array([0, 220, 180j, 215 + 185j, 100 + 90j, 110 - 5j])
@@ -62,7 +63,7 @@ def scores(tmp_path_factory):
     for half, offset_m in zip(np.split(np.flatnonzero(plot.gps), 2), ([38, 12], [-38, -12]), strict=True):
         folder = tmp_path_factory.mktemp("tie")
         fault = plot.fault("gps_error", 0, None, plot.select(half), offset_m=offset_m)
-        run_sim(plot.scenario(folder, 45, fault=[fault]), folder / "run", 1)
+        run_sim(plot.scenario(folder, 45, fault=[fault], gps=UNMARKED), folder / "run", 1)
         both.append(check_runs(folder / "run", central=False).scores)
     return both
 
@@ -81,7 +82,7 @@ def disputed(folder, rounds, error_rounds, *faults):
     receivers = np.flatnonzero(plot.gps)
     tables = [plot.fault("gps_error", 0, error_rounds, plot.select(receivers[:4]), offset_m=[15, 5])]
     tables += [plot.fault(*fault, plot.select(receivers[which])) for *fault, which in faults]
-    run_sim(plot.scenario(folder, rounds, fault=tables), folder / "run", 1)
+    run_sim(plot.scenario(folder, rounds, fault=tables, gps=UNMARKED), folder / "run", 1)
     return check_runs(folder / "run", central=False).scores, named(folder / "run")
 
 
@@ -107,7 +108,11 @@ def test_a_dispute_among_twelve_reaches_every_stake_and_stands_when_the_sound_on
     made = survey(Layout(200, 12, 201, speed_m_per_day=1.0), 42)
     select = {"ids": ["S162", "S006", "S196", "S075", "S049", "S065", "S098", "S121"]}
     fault = {"kind": "gps_error", "start_s": 0, "offset_m": [83, 13], "select": select}
-    run_sim(load_scenario(Survey(made.stakes, made.settings | {"fault": [fault]}).write(tmp_path)), tmp_path / "run", 1)
+    run_sim(
+        load_scenario(Survey(made.stakes, made.settings | {"fault": [fault], "gps": UNMARKED}).write(tmp_path)),
+        tmp_path / "run",
+        1,
+    )
     scores = check_runs(tmp_path / "run", central=False).scores
     assert scores.covered.mean(axis=1).min() >= 0.9 and not scores.misleading.any()
 
@@ -119,14 +124,14 @@ def test_a_dispute_among_twelve_misleads_nobody_after_every_disk_is_wiped(tmp_pa
         plot.fault("gps_error", 0, None, wrong, offset_m=[11.5, -19.6]),
         plot.fault("crash", 30, 2, {"all": True}, disk="empty"),
     ]
-    run_sim(plot.scenario(tmp_path, 62, fault=faults), tmp_path / "run", 1)
+    run_sim(plot.scenario(tmp_path, 62, fault=faults, gps=UNMARKED), tmp_path / "run", 1)
     assert not check_runs(tmp_path / "run", central=False).scores.misleading.any()
 
 
 def test_two_sound_receivers_at_opposite_ends_are_not_outvoted_by_ten(tmp_path):
     plot = Plot(14, 4, lambda z: 0.5 + 0 * z, receivers=12)
     fault = plot.fault("gps_error", 0, None, plot.select(np.flatnonzero(plot.gps)[1:-1]), offset_m=[18, 6])
-    run_sim(plot.scenario(tmp_path, 45, fault=[fault]), tmp_path / "run", 1)
+    run_sim(plot.scenario(tmp_path, 45, fault=[fault], gps=UNMARKED), tmp_path / "run", 1)
     scores = check_runs(tmp_path / "run", central=False).scores
     assert scores.covered.mean(axis=1).min() >= 0.9 and not scores.misleading.any()
 
@@ -141,7 +146,7 @@ def test_until_sound_receivers_are_heard_a_wrong_district_is_a_sound_survey_some
         faults = [plot.fault("gps_outage", 0, 40, plot.select(late))]
         faults += [plot.fault("gps_error", 0, None, plot.select(early), offset_m=[shift_m, 0])] * bool(shift_m)
         folder.mkdir()
-        run_sim(plot.scenario(folder, 65, fault=faults), folder / "run", 1)
+        run_sim(plot.scenario(folder, 65, fault=faults, gps=UNMARKED), folder / "run", 1)
         rows = pq.read_table(folder / "run" / "estimates", filters=[("t_s", "<", 2400)])
         estimates.append(np.array(rows.sort_by([("stake", "ascending"), ("t_s", "ascending")]).select(["x", "y"])))
     scores = check_runs(folder / "run", central=False).scores
@@ -156,7 +161,7 @@ def district(tmp_path_factory):
     plot = Plot(32, 4, lambda z: 0.5 + 0 * z, receivers=16, among=lambda z: z.real < z.real.max() - 30)
     plot.places[-4:] += 5000
     fault = plot.fault("gps_error", 0, None, plot.select(np.flatnonzero(plot.gps)[:12]), offset_m=[15, 5])
-    run_sim(plot.scenario(folder, 35, fault=[fault]), folder / "run", 1)
+    run_sim(plot.scenario(folder, 35, fault=[fault], gps=UNMARKED), folder / "run", 1)
     return check_runs(folder / "run", central=False).scores
 
 

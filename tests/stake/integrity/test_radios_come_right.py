@@ -5,7 +5,7 @@ import pytest
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
 from icestake.world.scenario import load_scenario
-from tests.open_bugs.marks import broken, expect_failure
+from tests.open_bugs.marks import broken
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_awkward_ground import CASES
 
@@ -17,7 +17,7 @@ EVERYONE = {"all": True}
     [(30, 35, None), (30, 24, None), (0, 35, None), (30, 35, 40)],
     ids=["after its vote", "within its vote", "from the start", "across a restart"],
 )
-def test_the_ground_opens_again(tmp_path, request, first, rounds, restart):
+def test_the_ground_opens_again(tmp_path, first, rounds, restart):
     plot = Plot(5, 4, lambda z: 0.5 + 0 * z, receivers=6)
     faults = [plot.fault("range_error", first, rounds, EVERYONE, extra_m=1.5)]
     faults += [plot.fault("crash", restart, 3, EVERYONE)] if restart else []
@@ -25,9 +25,6 @@ def test_the_ground_opens_again(tmp_path, request, first, rounds, restart):
     report = check_runs(tmp_path / "run", central=False)
     assert report.promises["honest"].holds, report.text()
     assert "moved" not in report.run.record.table("alarms")["kind"].to_pylist()
-    if not first:
-        assert report.scores.usable[-1].mean() >= 0.65
-        expect_failure(request, "radios that were wrong when planted can leave a quarter closed an hour later")
     assert report.scores.usable[-1].mean() >= 0.8
 
 

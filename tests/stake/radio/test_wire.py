@@ -30,7 +30,7 @@ def bodies(deframer, payloads, t_s=5.0):
 
 
 def test_a_frame_has_the_documented_layout():
-    data = bytes.fromhex("02 a6a5a4a3a2a1 01 01 3412 0000 06 00")
+    data = bytes.fromhex("04 a6a5a4a3a2a1 01 01 3412 0000 06 00")
     assert framer().frames(wire.section(wire.BELIEF, b"")) == [data + zlib.crc32(data, SEED).to_bytes(4, "little")]
 
 
@@ -38,7 +38,7 @@ def test_a_gps_stake_says_so_in_every_frame():
     out, deframer = framer(52), wire.Deframer(RECEIVER, SEED, MEMORY_S)
     out.has_gps = True
     payloads = out.frames(b"whole") + out.frames(b"in fragments" * 9)
-    assert {payload[0] for payload in payloads} == {0x82, 0x83}
+    assert {payload[0] for payload in payloads} == {0x84, 0x85}
     assert [message.has_gps for message in deliver(deframer, payloads)] == [True, True]
 
 

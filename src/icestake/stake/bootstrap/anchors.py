@@ -17,13 +17,11 @@ from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.core.particles import Cloud, as_gaussian, new_clouds
 from icestake.stake.gnss.beacons import FIX_ERROR, PATH, Beacons
 from icestake.stake.gnss.disputes import Disputes
-from icestake.stake.gnss.hints import Hints
 from icestake.stake.gnss.kriging import fix_at
 from icestake.stake.gnss.receiver import Receiver
 from icestake.stake.gnss.station import Station
-from icestake.stake.gnss.unexcluded import Unexcluded
 from icestake.stake.model import Model
-from icestake.stake.ports import Fix
+from icestake.stake.ports import Fix, Mark
 from icestake.stake.radio.neighbours import Neighbours, tag_of
 from icestake.stake.radio.outbox import Outbox
 
@@ -40,17 +38,17 @@ CHECKED, CHECK_ROUNDS = 4, 10  # anchors that can outvote a wrong one, and how l
 
 
 class Anchors:
-    def __init__(self, neighbours: Neighbours, outbox: Outbox, model: Model, frame_id: int) -> None:
+    def __init__(
+        self, neighbours: Neighbours, outbox: Outbox, model: Model, frame_id: int, mark: Mark | None = None
+    ) -> None:
         self._neighbours, self._model = neighbours, model
         self.frame = LocalFrame(neighbours, outbox, model, frame_id)
         self.beacons = Beacons(neighbours.address, outbox, model)
         self.baselines = Baselines(neighbours, self.frame, self.beacons, outbox, model)
         self.neck = Neck(neighbours, self.frame, self.beacons, self.baselines, outbox, model, self._locate)
         self.hand = Chirality(neighbours, self.frame, outbox)
-        self.station = Station(self.beacons, model)
+        self.station = Station(self.beacons, model, mark)
         self.disputes = Disputes(self.beacons, outbox, model)
-        self.hints = Hints(self.beacons, outbox, model)
-        self._unexcluded = Unexcluded(self.beacons, self.station, model)
         self.receiver: Receiver | None = None  # the station's, while it may be used
         outrun = min(max(model.bound_m_per_s * model.round_s / OUTRUN_M - 1.0, 0.05), 1.0)
         self.speed_m_per_s = self._least_m_per_s = outrun * model.bound_m_per_s  # a working figure for the ice here
@@ -103,18 +101,10 @@ class Anchors:
 
     def is_vouched(self, now_s: float) -> bool:
         """See `Station.is_vouched`."""
-        return self.station.is_vouched(
-            now_s, self.baselines.to_fellows, self.disputes.is_claimed or self.hints.is_heard
-        )
-
-    def unexcluded_m(self, now_s: float) -> float:
-        """See `Unexcluded.error_m`."""
-        return max(self._unexcluded.error_m(now_s, self.baselines.to_fellows, self.frame.thin), self.hints.paired_m)
+        return self.station.is_vouched(now_s, self.baselines.to_fellows)
 
     def take_fixes(self, fixes: Sequence[Fix], now_s: float) -> None:
         fellows = self.baselines.to_fellows(now_s)._replace(fits_pose=self._fits_pose)
-        self.hints.review(self.receiver, self.station.others(now_s), fellows)
-        self.station.hinted_m = self.hints.seconded_m
         self.station.take_fixes(fixes, now_s, fellows)
         self.receiver = self.station.receiver
 
@@ -138,7 +128,6 @@ class Anchors:
         changed = self.baselines.update(frame_changed or stretched, refresh_s, third=self.count == 2) or beacons.changed
         beacons.changed = False
         if self.station.fitted:
-            self.station.look_for_misfit(now_s, self.baselines.to_fellows)
             self.disputes.announce(*self.station.claim)
         if changed and is_firm and frame.patch is patch and not self.station.fitted:
             changed = has_news(beacons.table, self.baselines.own, *self._resected_from, now_s, model.bound_m_per_s)

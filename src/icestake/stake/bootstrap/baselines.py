@@ -155,9 +155,8 @@ class Baselines:
         sheared_m = SHEAR * beacons.bound_m_per_s * (now_s - rows[:, SURVEYED]) * np.minimum(abs(places) / 500, 1)
         unsure_m2 = sheared_m**2 + (self._frame.stretch.share * abs(places)) ** 2
         covariances = np.r_[v, rows[:, V] + unsure_m2], np.r_[b, rows[:, BX] + 1j * rows[:, BY]]
-        shares = np.clip(1.0 - rows[:, FAULTS] / (covariances[0][1:] + 1e-9), 0.0, 1.0)
         figure = Figure(np.r_[0j, places], *covariances)
-        return Fellows(slots, figure, v if patch else None, nominal_shares=dict(zip(slots, shares, strict=True)))
+        return Fellows(slots, figure, v if patch else None)
 
     def offered_by(self, peer: Peer) -> Floats:
         """A peer's baselines, in the frame of its newest patch."""

@@ -56,19 +56,24 @@ X, Y, VX, VY, TIME, VARIANCE, SPEED_SIGMA, PATH, TIED, TAG = range(10)
 FIX_ERROR, TIE_POINT, BASELINE_DRAWS = range(3)
 
 TAG_BYTES = 3
-_TRACK = wire.Fields(24, 16, 8, 24, 24, 12, 12, 8, 8, 8)  # tag, stamp, age, x, y, vx, vy, noise, speed sigma, verdict
+# Tag, stamp, age, x, y, vx, vy, whether the track is proven and has jumped, noise, speed sigma and verdict.
+_TRACK = wire.Fields(24, 16, 8, 24, 24, 11, 11, 1, 1, 8, 8, 8)
 _BEACON = struct.Struct(f"<{_TRACK.size}sH")  # and the path
 BEACON_BYTES = _BEACON.size
 TIE_POINT_BYTES = TAG_BYTES + 3 + CLOUD_BYTES
-_REMEMBERED = b"\x08"  # begins a checkpoint of beacons: the wire format that last changed their layout
+_REMEMBERED = b"\x0a"  # begins a checkpoint of beacons: the wire format that last changed their layout
 _ROW = struct.Struct(f"{TIED}d")  # the columns that a track sets
-_SPEED_UNITS = 1024  # to the speed bound
+_SPEED_UNITS, _STILL = 512, 1024 + 1024j  # to the speed bound, and the code of no velocity
 _PATH_UNITS = 64  # to the radio's range
 _AGE_STEPS = 16  # to a doubling of the rounds from a fix to the end of the stamp's round, plus one
 
 
 def beacon_tag(address: int) -> bytes:
     return (address & 0xFFFFFF).to_bytes(TAG_BYTES, "little")
+
+
+def _most(votes: list[bool]) -> bool:
+    return 2 * sum(votes) > len(votes)
 
 
 class Beacon:
@@ -115,6 +120,16 @@ class Beacon:
     @property
     def is_doubted(self) -> bool:
         return self.doubted_stamp == self.stamp
+
+    @property
+    def is_proven(self) -> bool:
+        """See `mark_check`."""
+        return bool(_TRACK.unpack(self.track)[7])
+
+    @property
+    def has_jumped(self) -> bool:
+        """And no witness has shown that the stake went with it."""
+        return bool(_TRACK.unpack(self.track)[8])
 
     def record(self) -> bytes:
         """The beacon as this stake sends it."""
@@ -203,8 +218,15 @@ class Beacons:
 
     @property
     def are_most_checked(self) -> bool:
-        live = self.live()
-        return 2 * sum(each.verdict.checked for each in live) > len(live)
+        return _most([each.verdict.checked for each in self.live() if not each.verdict.excluded])
+
+    @property
+    def are_most_proven(self) -> bool:
+        return _most([each.is_proven for each in self.live() if not each.verdict.excluded])
+
+    @property
+    def are_witnesses_proven(self) -> bool:
+        return _most([each.is_proven for each in self.trusted()])
 
     @property
     def is_down_to_two(self) -> bool:
@@ -255,6 +277,10 @@ class Beacons:
     def trusted(self) -> list[Beacon]:
         """Those of them that can convict it."""
         return [each for each in self.witnesses() if not each.verdict.excluded]
+
+    def steady(self) -> list[Beacon]:
+        """Those of them that can acquit it of a jump."""
+        return [each for each in self.trusted() if not each.has_jumped]
 
     def begin_round(self, now_s: float) -> None:
         self._now_s, self._tick = now_s, math.floor(now_s / self._model.round_s)
@@ -544,11 +570,11 @@ class Beacons:
 
     def _unpack(self, data: bytes, stamp: int) -> Track:
         model = self._model
-        _, _, age, x, y, vx, vy, noise, speed_sigma, _ = _TRACK.unpack(data)
+        _, _, age, x, y, vx, vy, _, _, noise, speed_sigma, _ = _TRACK.unpack(data)
         return Track(
             self._dated_s(stamp, age),
             model.origin + model.position_unit_m * complex(x, y),
-            complex(vx - 2048, vy - 2048) * (model.bound_m_per_s / _SPEED_UNITS),
+            (complex(vx, vy) - _STILL) * (model.bound_m_per_s / _SPEED_UNITS),
             SIGMA_OF_CODE[noise],
             SIGMA_OF_CODE[speed_sigma] * model.bound_m_per_s / 10,
         )
@@ -556,17 +582,19 @@ class Beacons:
     def _dated_s(self, stamp: int, age: int) -> float:
         return (stamp + 2 - 2.0 ** (age / _AGE_STEPS)) * self._model.round_s
 
-    def announce(self, track: Track, verdict: Verdict = SOUND) -> None:
+    def announce(
+        self, track: Track, verdict: Verdict = SOUND, is_proven: bool = False, has_jumped: bool = False
+    ) -> None:
         """Takes this stake's own track, as of its newest fix. On air that time is rounded to an earlier one."""
         model, stamp = self._model, self._tick
         self._first_own_stamp = min(self._first_own_stamp, stamp)
         age = min(math.ceil(_AGE_STEPS * math.log2(max(stamp + 2 - track.t_s / model.round_s, 1.0))), 255)
         position = track.position + track.velocity * (self._dated_s(stamp, age) - track.t_s)
         place = (position - model.origin) / model.position_unit_m
-        speed = track.velocity * _SPEED_UNITS / model.bound_m_per_s
+        speed = track.velocity * _SPEED_UNITS / model.bound_m_per_s + _STILL
         data = _TRACK.pack(
             *(int.from_bytes(self.own_tag, "little"), stamp & 0xFFFF, age, place.real, place.imag),
-            *(speed.real + 2048, speed.imag + 2048),
+            *(speed.real, speed.imag, is_proven, has_jumped),
             *(sigma_code(track.noise_m), sigma_code(10 * track.speed_sigma / model.bound_m_per_s), verdict.code),
         )
         beacon = self.held.get(self.own_tag) or self._make_room(self.own_tag, data, -_PATH_UNITS, stamp)

@@ -12,6 +12,7 @@ import numpy as np
 from icestake.stake.gnss.beacons import Beacons
 from icestake.stake.gnss.charge import Charge
 from icestake.stake.gnss.fix_gate import CONFIRMED, WILD, FixGate
+from icestake.stake.gnss.mark_check import MarkCheck
 from icestake.stake.gnss.raim import FEW, SMALL_SURVEY_M
 from icestake.stake.gnss.receiver import Receiver, slow_m2
 from icestake.stake.gnss.verdict import NEWS_M, Verdict
@@ -45,7 +46,6 @@ class _Test:
     may_grow: bool  # a further baseline has come lately
     wrong: float = 0.0  # as in `Finding`
     error_m2: float = 0.0
-    log_fit: float = 0.0
     error: complex = 0j
     is_cleared: bool = False  # by everyone
     offset_m: float = 0.0  # between two groups of the receivers
@@ -70,7 +70,8 @@ class _Test:
 
     def jump_wrong(self, before: Receiver, shift: complex, prior_odds: float) -> float:
         """The probability that a jump was the receiver going wrong, from how much better the place before it fits."""
-        log_odds = self.others.examine(before, self.trusted, shift).log_fit - self.log_fit
+        examine, jury = self.others.examine, self.everyone.among(self.others.beacons.steady())
+        log_odds = examine(before, jury, shift).log_fit - examine(self.receiver, jury).log_fit
         return 0.5 + 0.5 * math.tanh(0.5 * (log_odds + math.log(prior_odds)))
 
     def raise_to(self, wrong: float, error_m: float) -> None:
@@ -78,8 +79,8 @@ class _Test:
 
 
 class FaultState:
-    def __init__(self, screen: FixGate, beacons: Beacons, model: Model) -> None:
-        self._screen, self._beacons, self._model = screen, beacons, model
+    def __init__(self, screen: FixGate, mark: MarkCheck, beacons: Beacons, model: Model) -> None:
+        self._screen, self._mark, self._beacons, self._model = screen, mark, beacons, model
         self._is_small = model.box_radius_m < SMALL_SURVEY_M
         self._is_mesh_free = model.bound_m_per_s * model.round_s < FREE_M
         self.verdict = Verdict(checked=False)
@@ -90,7 +91,8 @@ class FaultState:
         self.suspected_m = 0.0  # the part of the verdict's doubt that has evidence behind it
         self.turn_m = 0.0  # see `raim.unchecked_turn_m2`
         self.links_m2 = math.inf  # see `Witnesses.by_mesh_m2`
-        self.first_error = 0j  # while it is left out, if it may have been off from its first fix
+        self.unsettled_m = 0.0  # by which it disagrees with witnesses that may as well be the wrong ones
+        self.common_jump_m = 0.0  # of it and all its witnesses. They went wrong together, or were moved together
         self._was_sound = False  # by the word of several witnesses, once their baselines had settled
         self._shown_m = 0.0  # among few receivers, the error that their misfit makes credible
         self._scatter_m = 0.0  # see `raim.scatter_m2`
@@ -112,6 +114,11 @@ class FaultState:
     def is_adjourned(self) -> bool:
         """Whether it is left out on the word of witnesses that are not back yet."""
         return self.verdict.excluded and self._awaits_retrial
+
+    @property
+    def has_jumped(self) -> bool:
+        former = self._screen.former
+        return bool(self._jump or (former and former.fixes >= CONFIRMED))
 
     def inherit(self, charge: Charge | None) -> None:
         self.charge = charge
@@ -140,10 +147,18 @@ class FaultState:
             left = self._jump + receiver.track(now_s).position - last.track(now_s).position
             self._jump = left if abs(left) > (1.0 - SURELY) * abs(self._jump) else 0j
 
+    def acquit(self, was_refuted: bool) -> None:
+        """The mark bears out the current track. That ends a charge against the fixes, but not one against the links."""
+        if was_refuted or self._jump or self._screen.former:
+            self.verdict, self.charge, self._screen.former = Verdict(self.is_witnessed), None, None
+            self._recalled, self._awaits_retrial, self._witnesses, self._jump = None, False, 0, 0j
+
     def review_charge(self) -> None:
         verdict, self.charge = self.verdict, None
         is_grave = verdict.excluded or verdict.disputed or self.evident_m > SUSPECT_LINKS * self._model.link_sigma_m
-        if is_grave and (self._awaits_retrial or self._beacons.witnesses()):  # nobody could clear a lone one
+        if self._mark.miss:
+            self.charge = Charge(verdict, WITNESSES, self._heard, None, self._mark.miss) if self._mark.is_sure else None
+        elif is_grave and (self._awaits_retrial or self._beacons.witnesses()):  # nobody could clear a lone one
             former = self._screen.former if verdict.excluded else None  # a restart settles a jump of all receivers
             track = former.track(former.fixed_s) if former and former.fixes >= CONFIRMED else None
             self.charge = Charge(verdict, self._witnesses, self._heard, track, self._jump)
@@ -164,13 +179,14 @@ class FaultState:
         self._weigh_fixes(test)
         self._weigh_dispute(test)
         self._weigh_jump(test)
+        self._weigh_mark(test)
         if not self._stands(test, is_new):
             self._revise(test)
 
     def _weigh_fixes(self, test: _Test) -> None:
         """Receivers that are left out cannot convict this one, but they can help to clear it."""
         receiver, others, everyone, trusted = test.receiver, test.others, test.everyone, test.trusted
-        test.wrong, test.error_m2, test.log_fit, _, test.error = by_all = others.examine(receiver, trusted)
+        test.wrong, test.error_m2, _, _, test.error = by_all = others.examine(receiver, trusted)
         if test.has_waited and not trusted.slots:
             test.wrong, test.error_m2 = others.outrun(receiver.track(others.now_s).position)
         if len(everyone.slots) > len(trusted.slots):
@@ -203,20 +219,30 @@ class FaultState:
 
     def _weigh_jump(self, test: _Test) -> None:
         """Witnesses must choose the track after a jump over the one before it, however long ago that was."""
-        receiver, former, now_s = test.receiver, self._screen.former, test.others.now_s
+        receiver, former, now_s, self.common_jump_m = test.receiver, self._screen.former, test.others.now_s, 0.0
         if former is None:
             if self._jump:
                 test.raise_to(test.jump_wrong(receiver, -self._jump, JUMP_ODDS), abs(self._jump))
             return
         wrong = test.jump_wrong(former, 0j, JUMP_ODDS if former.fixes >= CONFIRMED else 1.0)
         jump = receiver.track(now_s).position - former.track(now_s).position
-        if test.is_cleared and min(receiver.fixes, former.fixes) >= CONFIRMED and test.others.all_jumped(abs(jump)):
-            test.wrong, test.error_m2 = IN, abs(jump) ** 2
+        if test.is_cleared and min(receiver.fixes, former.fixes) >= CONFIRMED and not self._beacons.steady():
+            test.wrong, test.error_m2, self.common_jump_m = IN, abs(jump) ** 2, abs(jump)
         elif wrong < SETTLED or (test.has_waited and len(self._beacons.held) < 2 and not self._awaits_retrial):
             self._screen.former = None
         else:
             test.raise_to(wrong, abs(jump))
             self._jump = self._jump or jump * (wrong > OUT and former.fixes >= CONFIRMED)
+
+    def _weigh_mark(self, test: _Test) -> None:
+        """A track that misses its mark is wrong, unless the witnesses are sure that the stake was moved."""
+        if not (miss := self._mark.miss):
+            return
+        is_tried = test.present >= WITNESSES and self.rounds >= self._grown_round + FIRMING_ROUNDS
+        if is_tried and test.wrong < CLEARED and test.jump_wrong(test.receiver, -miss, JUMP_ODDS) < SETTLED:
+            self._mark.void()
+        else:
+            test.raise_to(1.0, abs(miss))
 
     def _stands(self, test: _Test, is_new: bool) -> bool:
         """Whether the verdict outlasts a milder finding. Witnesses can clear a doubt, but the loss of them cannot."""
@@ -251,12 +277,14 @@ class FaultState:
         excluded = test.wrong > (IN if self.verdict.excluded else OUT)
         self._jump *= excluded
         self._was_sound |= test.has_waited and witnesses > WITNESSES and test.wrong < CLEARED
-        self.first_error = test.error if excluded and not (self._jump or self._was_sound) else 0j
+        is_settled = self._jump or self._mark.miss or self._beacons.are_witnesses_proven
+        error_m = test.offset_m if test.is_disputed else abs(test.error) * (excluded and not self._was_sound)
+        self.unsettled_m = 0.0 if is_settled else error_m
         self.verdict = Verdict.of(self.is_witnessed, excluded, doubt_m, test.is_disputed)
 
     def _fewest_witnesses(self, receiver: Receiver) -> int:
-        """One cannot see an error across the line to it. It will do only where no conviction can have been lost."""
-        return WITNESSES if self._beacons.is_late and not (self.was_checked and receiver.is_resumed) else 1
+        """One cannot see an error across the line to it. It will do only for a track that was checked before."""
+        return 0 if receiver.is_proven else 1 if self.was_checked and receiver.is_resumed else WITNESSES
 
     def _hidden_m2(self, test: _Test, is_among_few: bool) -> float:
         """The doubt for an error that the witnesses are too few, or too badly placed, to show."""

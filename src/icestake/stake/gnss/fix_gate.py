@@ -168,6 +168,6 @@ class Scatter:
         if len(self._steps) < LEAST_STEPS:
             return 0.0
         most = JUMP * max(sorted(self._steps)[(len(self._steps) - 1) // 2] / math.log(2.0), 1.0)
-        steps = [step for step in self._steps if step < most]
+        steps = [step for step in sorted(self._steps)[:-1] if step < most]  # the longest may be a jump
         factor = sum(steps) / len(steps)
         return (factor - 1.0) * self._variance if factor > 1.0 + CHANCE / math.sqrt(len(steps)) else 0.0

@@ -59,15 +59,6 @@ class Finding(NamedTuple):
     error: complex = 0j  # the likeliest error of this stake's fix, if it is wrong
 
 
-class Split(NamedTuple):
-    """The best division of the receivers into two groups of two or more, with an offset between them."""
-
-    offset_m: float = 0.0
-    explained: float = 0.0  # the chi-square that it takes away ...
-    left: float = 0.0  # ... and leaves
-    by_one: float = 0.0  # the most that the error of any one receiver would take away
-
-
 class _Fits(NamedTuple):
     """Of a figure on the fixes, with a row for each hypothesis."""
 
@@ -294,26 +285,6 @@ def tied_m(
     if offset_chi2[best] > least_chi2 and logs[best] > _weigh(figure, fixes, scale_sigma)[1]:
         return float(abs(offsets[best, 0] + fits.offset[best]))
     return 0.0
-
-
-def split(figure: Figure, fixes: Points, scale_sigma: float, *errors: Points) -> Split:
-    """In the hand that fits better. See `_precision` for the `errors`."""
-    count, fixes, centred = len(fixes), fixes - fixes.mean(), figure.places - figure.places.mean()
-    precision = _precision(figure._replace(places=centred), scale_sigma, *errors)
-    misses = min((_misses(centred, hand) for hand in (fixes, fixes.conj())), key=lambda each: each @ precision @ each)
-    sides = _subsets(count)[: 2 ** (count - 1) - 1]
-    shifts = np.stack([np.hstack([sides, 0 * sides]), np.hstack([0 * sides, sides])], axis=1)
-    pulls, normals = shifts @ precision @ misses, shifts @ precision @ shifts.transpose(0, 2, 1)
-    offsets = np.linalg.solve(normals + _UNHEEDED * np.eye(2), pulls[..., None])[..., 0]
-    explained, is_one = (offsets * pulls).sum(axis=1), np.isin(sides.sum(axis=1), (1, count - 1))
-    best = np.where(is_one, -1.0, explained).argmax()
-    left = misses @ precision @ misses - explained[best]
-    return Split(math.hypot(*offsets[best]), explained.item(best), float(left), float(explained[is_one].max()))
-
-
-def split_by_mesh(tie_points: Points, variances: Floats, fixes: Points) -> Split:
-    errors = tie_points[:, 1:].T / math.sqrt(PARTICLES)
-    return split(Figure(tie_points[:, 0], variances, np.zeros(len(fixes), complex)), fixes, 0.0, *errors)
 
 
 def is_fold(figure: Figure, fixes: Points, offset_m: float) -> bool:

@@ -61,6 +61,7 @@ class Receiver:
         self.fixes = 0
         self.unstated_m2 = 0.0  # a lasting error that the data sheet lacks, and that no averaging removes
         self.is_resumed = False  # its fixes continue the track of an earlier life
+        self.is_proven = False  # it began on the stake's mark, in this life or an earlier one. See `mark_check`
         self._first: list[Fix] = []  # all of this life's, while an earlier life's track may still turn up
 
     def _set_bound(self, bound_m_per_s: float) -> None:

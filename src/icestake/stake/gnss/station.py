@@ -12,11 +12,12 @@ from icestake.stake.gnss.charge import Charge
 from icestake.stake.gnss.fault_state import FIRMING_ROUNDS, SUSPECT_LINKS, TIED, FaultState
 from icestake.stake.gnss.first_map import FirstMap
 from icestake.stake.gnss.fix_gate import CONFIRMED, FixGate
+from icestake.stake.gnss.mark_check import OUTRUN_M, MarkCheck
 from icestake.stake.gnss.receiver import Receiver, Track
 from icestake.stake.gnss.verdict import SOUND, Verdict
 from icestake.stake.gnss.witnesses import WITNESSES, Fellows, Witnesses
 from icestake.stake.model import Model
-from icestake.stake.ports import Fix
+from icestake.stake.ports import Fix, Mark
 
 STAMP_ROUNDS = 10  # a working GPS stake says so at least this often ...
 STAMP_M = 0.3  # ... and whenever the fastest ice could have moved this far
@@ -28,25 +29,26 @@ DEAD_FIXES = 3  # after a storm, the others' fixes may come this much sooner tha
 
 
 class Station:
-    def __init__(self, beacons: Beacons, model: Model) -> None:
+    def __init__(self, beacons: Beacons, model: Model, mark: Mark | None = None) -> None:
         self._beacons, self._model, self._screen = beacons, model, FixGate(model)
-        self._state = FaultState(self._screen, beacons, model)
+        self._mark = MarkCheck(model, mark)
+        self._state = FaultState(self._screen, self._mark, beacons, model)
         self.speedometer = self._screen.speedometer
         self.fitted = False  # it has a receiver, sound or not
         self.tie_m2: float | None = None  # the doubt about its links, once other GPS stakes have checked them
         self.least_tie_m = 0.0  # an error in all its links, which every baseline to it inherits
         self.tilted_m = 0.0  # see `slack.tilt_m`. The figure's places lie within it, which is two deviations
-        self.hinted_m = 0.0  # see `Hints.seconded_m`. Its beacon tells of that as a dispute, which is not flooded
         self.cleared = False  # several fixes agree with each other, and with the other receivers
         self._noise_m = 0.0  # of the track that was last announced
         self._announced: Receiver | None = None
         self._saved: Track | None = None  # by an earlier life
+        self._proven_until_s = -math.inf  # a track that continues that one by then is proven too
         self._told = Verdict(checked=False)
         self._named = False
         self._woke_s = -math.inf
-        self._is_vouched = self._has_misfit = False
+        self._is_vouched = False
         self._agreed_rounds = 0  # running, in which its own baselines have fitted the fixes
-        self.first_map = FirstMap(beacons, model)
+        self._first_map = FirstMap(beacons, model)
         self._stamped = self._judged = -(2**40)
         self._out_s = self._dead_s = math.inf  # since when it has been left out or in dispute, and dead
         self._stamped_tie_m, self._told_s = 0.0, -math.inf  # the time is that of the fix last announced
@@ -56,21 +58,12 @@ class Station:
         return self._state.verdict
 
     @property
-    def claim(self) -> tuple[Verdict, complex, bool]:
-        """See `Disputes.announce`. A dead receiver announces no track, and its old one can start no dispute.
-
-        Where every stake holds all the receivers, it sees a misfit for itself, and no two are too far apart to compare.
-        """
-        state, is_needed = self._state, self._beacons.may_be_more
+    def claim(self) -> tuple[Verdict, float]:
+        """See `Disputes.announce`. A dead receiver announces no track, and its old one can start no dispute."""
+        state = self._state
         verdict = self._told if self.verdict.disputed else self.verdict
-        error = state.first_error if is_needed and self._dead_s == math.inf else 0j
-        is_heard = verdict.checked and not state.is_adjourned and not (is_needed and state.first_error)
-        return verdict._replace(checked=is_heard), error, self._has_misfit
-
-    def look_for_misfit(self, now_s: float, fellows: Callable[[float], Fellows]) -> None:
-        """In each wake, on its newest baselines: all first maps wait the longer for any delay here."""
-        track, is_awaited = self._screen.current, self._beacons.may_be_more and not self.first_map.has_waited
-        self._has_misfit = is_awaited and track is not None and self.others(now_s).has_misfit(track, fellows(now_s))
+        is_heard = verdict.checked and not state.is_adjourned and not state.unsettled_m
+        return verdict._replace(checked=is_heard), state.unsettled_m if self._dead_s == math.inf else 0.0
 
     @property
     def charge(self) -> Charge | None:
@@ -108,7 +101,7 @@ class Station:
 
     @property
     def alarm(self) -> bool:
-        return self._screen.faulty or self._named
+        return self._screen.faulty or self._named or self._mark.is_sure
 
     @property
     def outruns_bound(self) -> bool:
@@ -118,9 +111,9 @@ class Station:
     def frozen_at(self) -> complex | None:
         return self._screen.frozen_at
 
-    def is_vouched(self, now_s: float, fellows: Callable[[float], Fellows], is_claimed: bool) -> bool:
+    def is_vouched(self, now_s: float, fellows: Callable[[float], Fellows]) -> bool:
         """Whether the fixes around any stake may place it. See `FirstMap`."""
-        return self.first_map.may_open(now_s, self._is_backed(now_s, fellows), is_claimed)
+        return self._first_map.may_open(now_s, self._is_backed(now_s, fellows))
 
     def _is_backed(self, now_s: float, fellows: Callable[[float], Fellows]) -> bool:
         """Whether most of the stake's anchors have been checked, or its own baselines fit them."""
@@ -145,10 +138,12 @@ class Station:
             self._screen.recall_frozen(frozen_at)
         self._state.inherit(charge)
 
-    def recall(self, track: Track | None) -> None:
+    def recall(self, track: Track | None, is_proven: bool = False) -> None:
         """Takes the checked track that an earlier life saved."""
         self._beacons.own_echo = self._saved = track
         self._state.was_checked = track is not None
+        if track and is_proven:
+            self._proven_until_s = track.t_s + OUTRUN_M / self._model.bound_m_per_s
 
     def _continues_saved(self, echo: Track) -> bool:
         """An old disk may have a sound track, and the neighbours a newer one that has since gone wrong."""
@@ -179,17 +174,19 @@ class Station:
         state.follow(receiver, now_s)
         if echo:
             screen.resume(echo)
+        self._check_mark(receiver)
         is_new = receiver is not self._announced
         if is_new or self.verdict != SOUND or state.rounds >= self._judged + JUDGE_ROUNDS:
             self._judged = state.rounds
             state.judge(receiver, self.others(now_s), fellows, is_new)
-        is_out = self.verdict.excluded or self.verdict.disputed or self.hinted_m
+        is_out = self.verdict.excluded or self.verdict.disputed or state.common_jump_m
         self._out_s = min(self._out_s, now_s) if is_out else math.inf
         # A stake that was moved is left out too, but its later fixes leave the track.
         persists = receiver.fixes >= CONFIRMED and receiver.fixed_s >= self._out_s - model.round_s
         self._named = persists and now_s >= self._out_s + ALARM_ROUNDS * model.round_s
         live = now_s - receiver.fixed_s <= model.sheet.gps.interval_s + model.round_s
-        if live or self.verdict.excluded > self._told.excluded:  # a stamp says that the receiver still works
+        is_unheard_of = self._mark.miss and not (self._announced or echo)  # so it takes no sound anchor's place
+        if (live or self.verdict.excluded > self._told.excluded) and not is_unheard_of:  # a stamp says that it works
             self._stamp(receiver, now_s, max(self._tie_m(fellows), self.least_tie_m))
         self._dead_s = math.inf if live else min(self._dead_s, now_s if self._dead else math.inf)
         self._named |= now_s > self._dead_s + DEAD_FIXES * model.sheet.gps.interval_s
@@ -198,10 +195,20 @@ class Station:
         self.cleared = witnessed and receiver.fixes >= CONFIRMED and not is_suspect
         state.review_charge()
 
+    def _check_mark(self, receiver: Receiver) -> None:
+        """A checked track of an earlier life has met its mark already, unless the crew has just taken a new one."""
+        is_old = self._state.was_checked and receiver.is_resumed and not self._mark.is_fresh(receiver.fixed_s)
+        receiver.is_proven |= is_old and receiver.fixed_s <= self._proven_until_s and not self._mark.miss
+        if (is_old and not self._mark.miss) or self.speedometer.raised_m_per_s:
+            self._mark.void()
+        was_refuted = bool(self._mark.miss)
+        if self._mark.review(receiver) and (was_refuted or receiver.is_proven):
+            self._state.acquit(was_refuted)
+
     def _stamp(self, receiver: Receiver, now_s: float, tie_m: float) -> None:
         model, verdict = self._model, self.verdict._replace(doubt_m=max(self.verdict.doubt_m, self._screen.stale_m))
-        if self.hinted_m and not (verdict.excluded or verdict.disputed):
-            verdict = Verdict.of(True, False, max(verdict.doubt_m, math.sqrt(TIED) * self.hinted_m), disputed=True)
+        if (jump_m := self._state.common_jump_m) and not verdict.excluded:  # regions around it must hold both places
+            verdict = Verdict.of(True, False, max(verdict.doubt_m, math.sqrt(TIED) * jump_m), disputed=True)
         tick = math.floor(now_s / model.round_s)
         waited = tick - self._stamped
         hurried = waited * model.round_s * model.bound_m_per_s >= STAMP_M
@@ -217,7 +224,8 @@ class Station:
             sigma = meter.raised_m_per_s or (
                 SUSPECTED * bound if meter.suspected_m_per_s else min(track.speed_sigma, bound)
             )
-            self._beacons.announce(track._replace(noise_m=math.hypot(track.noise_m, tie_m), speed_sigma=sigma), verdict)
+            track = track._replace(noise_m=math.hypot(track.noise_m, tie_m), speed_sigma=sigma)
+            self._beacons.announce(track, verdict, receiver.is_proven, self._state.has_jumped)
 
     def _tie_m(self, fellows: Fellows) -> float:
         """How loosely its links tie a GPS stake to its peers. To everyone else that is an error in its fix."""

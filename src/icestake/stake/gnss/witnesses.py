@@ -1,7 +1,6 @@
 """The other receivers as witnesses: where ranges put them, and what that says of a fix."""
 
 import math
-from collections.abc import Mapping
 from itertools import compress
 from typing import NamedTuple, Self
 
@@ -17,7 +16,6 @@ from icestake.stake.model import Model
 
 WITNESSES = 2  # other receivers that it takes to check a track, whichever way it is off
 CLEARED = 0.1  # the probability of being wrong under which a fix agrees with the others
-LIKELY = 0.5  # and that over which it is a misfit
 LEAST_M2 = 0.01  # rounding on air leaves this much, whatever the hardware
 THINNEST = 1e-12  # of a vast doubt's long axis, in variance: floats round a shorter one to nothing, or below
 HELD_M2 = 64.0  # a looser tie point hangs on one link or none, and is little more than its own fix
@@ -32,11 +30,6 @@ class Fellows(NamedTuple):
     figure: Figure
     patch_m2: float | None  # this stake's variance in its own patch, if it has one
     fits_pose: bool = False  # behind a neck no baseline reaches them, but the pose from them bears out this fix
-    nominal_shares: Mapping[int, float] = {}  # by slot, the part of a baseline's variance that allows for no fault
-
-    def nominal(self) -> Self:
-        (places, v, b), shares = self.figure, [1.0, *(self.nominal_shares.get(slot, 1.0) for slot in self.slots)]
-        return self._replace(figure=Figure(places, v * shares, b * shares))
 
     def among(self, beacons: list[Beacon]) -> Self:
         kept = np.isin(self.slots, [each.slot for each in beacons])
@@ -72,36 +65,6 @@ class Witnesses(NamedTuple):
     def scatter_m2(self, receiver: Receiver, fellows: Fellows) -> float:
         """See `raim.scatter_m2`."""
         return raim.scatter_m2(*self._evidence(receiver, fellows)) if len(fellows.slots) > WITNESSES else 0.0
-
-    def split(self, receiver: Receiver, fellows: Fellows) -> raim.Split:
-        return raim.split(*self._evidence(receiver, fellows))
-
-    def split_among(self, fellows: Fellows) -> raim.Split:
-        """As `split`, for a stake that has no fix of its own."""
-        (places, v, b), fixes = self._placed(fellows, 0.0)
-        return raim.split(Figure(places[1:], v[1:], b[1:]), fixes, self.model.scale_sigma)
-
-    def split_by_mesh(self) -> raim.Split:
-        """Each tie counts as one on clear links. A misfit loosens it, and would so hide itself."""
-        beacons, _, now_s, tilted_m = self
-        table, own = beacons.table, beacons.held.get(beacons.own_tag)
-        slots = [each.slot for each in (own, *beacons.trusted()) if each and 0.0 < table[each.slot, TIED] < HELD_M2]
-        if len(slots) < raim.FEW:
-            return raim.Split()
-        fixes, carried_m = zip(*(fix_at(table[slot], now_s, beacons.bound_m_per_s) for slot in slots), strict=True)
-        variances = beacons.plain_m2[slots] + CLEAR_TIE_M2 + np.square(carried_m) + (0.5 * tilted_m) ** 2
-        return raim.split_by_mesh(beacons.clouds[slots, TIE_POINT], variances, np.array(fixes))
-
-    def has_misfit(self, receiver: Receiver, fellows: Fellows) -> bool:
-        """Whether the baselines hint at a wrong receiver, in a way that no one faulty baseline would.
-
-        About one sound GPS stake in 20 has a first baseline that is folded or bent. So a misfit of one other receiver
-        counts only once that one, which has several baselines to go by, has left itself out.
-        """
-        wrong = self.examine(receiver, fellows).each_wrong
-        left_out = [each.slot for each in self.beacons.witnesses() if each.verdict.excluded]
-        counted = np.r_[True, np.isin(fellows.slots, left_out)]
-        return bool(wrong[counted].sum() > LIKELY) or self.tied_m(receiver, fellows, is_standing=True) > 0
 
     def protection_m2(self, receiver: Receiver, fellows: Fellows) -> tuple[float, float]:
         """See `raim.protection_m2`."""
@@ -152,10 +115,6 @@ class Witnesses(NamedTuple):
         silent = [each.slot for each in beacons.witnesses() if each.fixed_s < due_s]
         most_m = BLURRED * doubt_m
         return {slot for slot in silent if fix_at(beacons.table[slot], now_s, beacons.bound_m_per_s)[1] > most_m}
-
-    def all_jumped(self, jump_m: float) -> bool:
-        """Then nothing says whether they went wrong together or came right, and regions must hold both accounts."""
-        return all(each.verdict.doubt_m > 0.5 * jump_m for each in self.beacons.trusted())
 
     def agree(self, fellows: Fellows) -> bool:
         """Whether the baselines fit three fixes or more, and leave too few others for one side of a dispute."""

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from icestake.stake.model import Model
 from icestake.stake.ports import ADDRESS_BYTES, Frame, Pattern
 
-VERSION = 9
+VERSION = 10
 _WHOLE = VERSION % 8 << 1  # a fourth bit would let a format byte pass for one of the map's kinds
 _FRAGMENT = _WHOLE | 1
 _VERSION_BITS, _SPACING_AT, _HAS_GPS = 0x1E, 5, 0x80  # in the format byte
@@ -34,7 +34,7 @@ assert ADDRESS_BYTES == 6
 
 LEDGER, RANGES, PATCH, BEACONS, BASELINES, TIE_POINT, BELIEF, POSE, HAND, MOVED, INVITATION, ERA = range(12)
 STRETCH, ADRIFT, TIME, MISSING = range(12, 16)
-DISPUTE, HINT = 17, 18
+DISPUTE = 17
 CALL, TIMETABLE = 0x40, 0x41  # these sections come before all others, where a radio can see them
 EVERYONE = 0xFF  # in a call
 OF_A_MESH = TIE_POINT, BELIEF, INVITATION  # these mean nothing in a mesh of another ERA

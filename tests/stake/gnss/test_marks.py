@@ -1,0 +1,148 @@
+"""The crew's own fix checks each receiver. Where it cannot, any disagreement closes the ground."""
+
+import numpy as np
+import pytest
+
+from benchmarks.receivers import named
+from icestake.stake.gnss.mark_check import MarkCheck
+from icestake.stake.gnss.receiver import Receiver
+from icestake.stake.model import model_of
+from icestake.stake.ports import DAY_S, Fix, Mark
+from icestake.world import instruments
+from icestake.world.settings import REALISTIC
+from tests.stake.net import BOX, MODEL, Net, grid
+from tests.stake.plots import Plot
+from tests.stake.publish.test_bent_traverses import bent_traverse
+from tests.stake.surveys.test_stake_in_the_sim import judged
+
+ALL = {"all": True}
+UNMARKED = {"mark_sigma_m": 1000.0}  # such a mark neither proves nor refutes anything
+MARKED_OR_NOT = pytest.mark.parametrize("gps", [{}, UNMARKED], ids=["marked", "unmarked"])
+
+
+def reviewed(check, receiver, t_s, place):
+    receiver.take(Fix(t_s, place.real, place.imag))
+    check.review(receiver)
+    return "refuted" if check.miss else "proven" if receiver.is_proven else "open"
+
+
+@pytest.mark.parametrize(
+    ("days", "away_m", "finding"),
+    [(0, 2, "proven"), (0, 3, "refuted"), (0.4, 3, "proven"), (2, 0, "open"), (2, 8, "open"), (2, 9, "refuted")],
+)
+def test_a_mark_allows_for_the_ice_and_proves_nothing_once_that_has_outrun_it(days, away_m, finding):
+    assert reviewed(MarkCheck(MODEL, Mark(0.0, 0.0, 0.0)), Receiver(MODEL), days * DAY_S, 1j * away_m) == finding
+
+
+def test_a_wrong_receiver_stays_refuted_when_the_ice_carries_its_fixes_over_the_mark():
+    check, receiver = MarkCheck(MODEL, Mark(0.0, 0.0, 0.0)), Receiver(MODEL)
+    assert {reviewed(check, receiver, t_s, 6 - 2 * t_s / DAY_S + 0j) for t_s in range(0, 500_000, 3600)} == {"refuted"}
+
+
+@pytest.mark.parametrize("gps", [{}, REALISTIC["gps"]], ids=["default", "with slow errors"])
+def test_few_sound_receivers_miss_their_marks_and_hardly_any_for_a_second_fix(tmp_path, gps):
+    plot = Plot(100, 60, lambda z: 2.9 + 0 * z, receivers=1)
+    plot.gps[:] = True
+    scenario, rows = plot.scenario(tmp_path, 20, gps=gps), np.arange(6000)
+    model, receivers = model_of(scenario.sheet, BOX, 60.0), instruments.Receivers(scenario, rows)
+    fixes = {t_s: receivers.positions(rows, np.full(6000, t_s)) @ [1, 1j] for t_s in (0.0, 600.0)}
+    checks = [(MarkCheck(model, mark), Receiver(model)) for mark in instruments.marks(scenario, rows)]
+    first, second = ([reviewed(*each, t_s, z) for each, z in zip(checks, fixes[t_s], strict=True)] for t_s in fixes)
+    assert first.count("refuted") <= 15 and second.count("refuted") <= 6
+
+
+def test_no_place_is_computed_from_a_mark():
+    estimates = []
+    for shift_m in (0.0, 0.5):
+        net = Net(grid(3), gps=("0,0", "0,2", "2,0", "2,2"))
+        for name, mark in net.marks.items():
+            net.marks[name] = mark._replace(x=net.places[name].real + shift_m, y=net.places[name].imag)
+            net.boot(name)
+        estimates.append([net.run(3).estimate(name) for name in net.places])
+    assert estimates[0] == estimates[1] and net.is_open("1,1")
+
+
+@MARKED_OR_NOT
+def test_an_offset_that_all_receivers_but_one_have_from_the_start_misleads_nobody(tmp_path, gps):
+    plot = Plot(5, 4, lambda z: 0.5 + 0 * z, receivers=6)
+    fault = plot.fault("gps_error", 0, None, plot.select(np.flatnonzero(plot.gps)[1:]), offset_m=[40, 0])
+    assert not judged(plot.scenario(tmp_path, 30, fault=[fault], gps=gps), tmp_path / "run").scores.misleading.any()
+
+
+@MARKED_OR_NOT
+def test_one_of_a_surveys_only_two_receivers_misleads_nobody(tmp_path, gps):
+    plot = Plot(2, 2, lambda z: 0 * z, receivers=2)
+    wrong, sound = np.flatnonzero(plot.gps)
+    offset = (plot.places[wrong] - plot.places[sound]) * (np.exp(0.4j) - 1)
+    fault = plot.fault("gps_error", 0, None, plot.select([wrong]), offset_m=[offset.real, offset.imag])
+    assert not judged(plot.scenario(tmp_path, 45, fault=[fault], gps=gps), tmp_path / "run").scores.misleading.any()
+
+
+@MARKED_OR_NOT
+def test_a_standing_claim_never_lapses_into_an_open_map(tmp_path, gps):
+    plot = Plot(72, 4, lambda z: 0.5 + 0 * z, receivers=16, seed=2)
+    fault = plot.fault("gps_error", 0, None, plot.select(np.flatnonzero(plot.gps)[:12]), offset_m=[5.12, -12.06])
+    assert not judged(plot.scenario(tmp_path, 55, fault=[fault], gps=gps), tmp_path / "run").scores.misleading.any()
+
+
+def test_a_fleet_without_marks_opens_its_ground(tmp_path, monkeypatch):
+    monkeypatch.setattr(instruments, "marks", lambda _, rows: [None] * len(rows))
+    report = judged(Plot(6, 4, lambda z: 0.5 + 0 * z, receivers=8).scenario(tmp_path, 45), tmp_path / "run")
+    assert report.holds and not report.scores.usable[20].any() and report.scores.usable[-1].mean() > 0.9
+
+
+def test_a_first_map_on_proven_receivers_waits_for_no_word(tmp_path):
+    report = judged(Plot(6, 4, lambda z: 0.5 + 0 * z, receivers=8).scenario(tmp_path, 12), tmp_path / "run")
+    assert report.holds and report.scores.usable[-1].mean() > 0.8
+
+
+def test_an_offset_on_fast_and_thin_ground_misleads_nobody(tmp_path):
+    plot = Plot(12, 3, lambda z: 30 + 0 * z, bound=60.0, receivers=6)
+    fault = plot.fault("gps_error", 0, None, plot.select(np.flatnonzero(plot.gps)[:4]), offset_m=[0, 12])
+    scenario = plot.scenario(tmp_path, 50, fault=[fault], radio={"range_m": 70})
+    assert judged(scenario, tmp_path / "run").promises["honest"].holds
+    assert named(tmp_path / "run")[1] == set(plot.ids[plot.gps][:4])
+
+
+@pytest.mark.parametrize("disk", ["keep", "old", "empty"])
+def test_wrong_receivers_stay_out_after_a_restart_while_their_marks_can_still_tell(tmp_path, disk):
+    plot = Plot(6, 4, lambda z: 0.5 + 0 * z, round_s=3600, receivers=8)
+    wrong = np.flatnonzero(plot.gps)[1::2]
+    faults = [plot.fault("gps_error", 0, None, plot.select(wrong), offset_m=[0, 9])]
+    faults += [plot.fault("crash", 30, 1, ALL, disk=disk)]
+    report = judged(plot.scenario(tmp_path, 70, fault=faults), tmp_path / "run")
+    assert report.promises["honest"].holds and named(tmp_path / "run")[1] == set(plot.ids[wrong])
+
+
+def test_one_wrong_receiver_whose_mark_is_outrun_closes_no_ground_among_proven_ones(tmp_path):
+    plot = Plot(5, 4, lambda z: 0.5 + 0 * z, round_s=3600, receivers=6)
+    faults = [plot.fault("gps_error", 0, None, plot.select([0]), offset_m=[0, -14])]
+    faults += [plot.fault("crash", 0, 110, plot.select([0]))]
+    report = judged(plot.scenario(tmp_path, 140, fault=faults), tmp_path / "run")
+    assert report.promises["honest"].holds and report.scores.usable[-1].mean() > 0.8
+    assert named(tmp_path / "run")[1] == {"s0"}
+
+
+def test_a_gps_stake_that_was_moved_off_its_mark_and_wiped_is_cleared_by_witnesses(tmp_path):
+    plot = Plot(5, 4, lambda z: 0.5 + 0 * z, receivers=6)
+    own = plot.select([0])
+    faults = [plot.fault("move", 20, 5, own, by_m=[14, 9]), plot.fault("crash", 20, 5, own, disk="empty")]
+    report = judged(plot.scenario(tmp_path, 70, fault=faults), tmp_path / "run")
+    assert report.promises["honest"].holds and report.scores.usable[-1].all() and not named(tmp_path / "run")[1]
+
+
+def test_two_receivers_of_eight_on_a_wrong_datum_leave_half_the_survey_open(tmp_path):
+    plot = Plot(6, 4, lambda z: 0.5 + 0 * z, receivers=8)
+    fault = plot.fault("gps_error", 0, None, plot.select(np.flatnonzero(plot.gps)[:2]), offset_m=[0, 90])
+    scores = judged(plot.scenario(tmp_path, 60, fault=[fault]), tmp_path / "run").scores
+    assert not scores.misleading.any()
+    assert scores.usable[-1].mean() > 0.5
+
+
+def test_regions_hold_the_error_of_one_receiver_of_four_that_a_bend_of_the_links_hides():
+    net = bent_traverse(("0,0", "0,2", "7,0", "15,1"), 4.5)
+    stake = net.stakes["15,1"]
+    listen = stake.listen
+    stake.listen = lambda t_s, frames, fixes: listen(t_s, frames, [f._replace(y=f.y - 8) for f in fixes])
+    net.run(60)
+    assert np.mean([net.covered(name) for name in net.places]) >= 0.9
