@@ -367,13 +367,29 @@ def test_no_stake_is_added_outside_its_fleets_box(fleet):
         assert (result.exit_code, path.exists(), "fleet's box" in result.output) == (code, not code, bool(code))
 
 
-def test_a_stake_that_loses_every_copy_of_its_notice_while_cut_off_keeps_the_settings_in_force(fleet, request):
-    (load, _), clock = two_stakes(fleet), Clock()
+def test_a_stake_that_loses_every_copy_of_its_notice_while_cut_off_waits_for_the_settings_in_force(fleet):
+    (load, other), clock = two_stakes(fleet), Clock()
     clock.t_s = 3 * 86400.0
-    assert converse(clock, 1, Updates(load, clock, [fleet])) == [{BOUND: 6}]
-    next(fleet.glob("S1/*.notice")).unlink()
-    expect_failure(request, "it has the inputs of a new stake in a fleet that has had no notice")
-    assert converse(clock, 1, Updates(load, clock)) == [{BOUND: 6}]
+    holder, blank = Updates(other, clock, [fleet]), Updates(load, clock, is_stake=True)
+    for _ in range(300):
+        converse(clock, 1, blank), converse(clock, 1, holder)
+    for _ in range(150):
+        assert blank.is_asking and blank.config == load({})
+        converse(clock, 1, blank, holder)
+        if not blank.is_asking:
+            break
+    assert blank.report()["settings"]["notice"] == 1
+    assert converse(clock, 3, blank, holder)[0] == {BOUND: 6}
+
+
+def test_a_blank_card_is_answered_at_once_in_a_fleet_without_notices_and_asks_only_in_its_first_life(fleet):
+    (load, other), clock = two_stakes(fleet), Clock()
+    converse(clock, 300, settled := Updates(other, clock))
+    blank = Updates(load, clock, is_stake=True)
+    assert blank.is_asking
+    converse(clock, 2, blank, settled)
+    assert not blank.is_asking and not Updates(load, clock, is_stake=True).is_asking
+    assert not settled.report()["settings"]["differing"]
 
 
 def test_the_office_judges_by_the_worst_radios_that_stakes_were_told_of(fleet, monkeypatch):
@@ -423,7 +439,7 @@ def rebooted(fleet, load, ahead_s):
     Updates(load, clock := Clock(), [fleet])
     own = Clock()
     own.timer_s, own.now_s = clock.timer_s, lambda: clock.t_s + ahead_s
-    return clock, Updates(load, own, doubts_clock=True)
+    return clock, Updates(load, own, is_stake=True)
 
 
 def test_a_stake_that_boots_with_its_clock_far_ahead_takes_no_notice_early(fleet):
@@ -431,7 +447,7 @@ def test_a_stake_that_boots_with_its_clock_far_ahead_takes_no_notice_early(fleet
     clock, fast = rebooted(fleet, load, 30 * 86400.0)
     assert converse(clock, 60, fast) == [{}]
     assert converse(clock, 60, fast, neighbour := Updates(other, clock, [fleet])) == [{}, {}]
-    fast.lead_s, clock.t_s = -30 * 86400.0, 3 * 86400.0
+    fast.lead_s, fast.doubts_clock, clock.t_s = -30 * 86400.0, False, 3 * 86400.0
     assert converse(clock, 1, fast, neighbour) == [{BOUND: 6}] * 2
 
 
@@ -440,7 +456,8 @@ def test_a_stake_that_was_off_at_a_change_still_makes_it(fleet, is_alone):
     load, other = two_stakes(fleet)
     clock, late = rebooted(fleet, load, 3 * 86400.0)
     (neighbour := Updates(other, clock, [fleet])).lead_s = 3 * 86400.0
-    assert (converse(clock, 241, late) if is_alone else converse(clock, 2, late, neighbour))[0] == {BOUND: 6}
+    late.doubts_clock = not is_alone  # its own receiver has proved the time
+    assert (converse(clock, 1, late) if is_alone else converse(clock, 2, late, neighbour))[0] == {BOUND: 6}
 
 
 def test_a_fast_clock_takes_no_notice_early_though_the_data_folder_is_lost_too(fleet, tmp_path):
@@ -449,7 +466,7 @@ def test_a_fast_clock_takes_no_notice_early_though_the_data_folder_is_lost_too(f
     for path in list(fleet.glob("S1/S1-*")):
         path.unlink()
     clock.t_s = 30 * 86400.0
-    assert converse(clock, 3, Updates(load, clock, spare=tmp_path / "etc", doubts_clock=True)) == [{}]
+    assert converse(clock, 3, Updates(load, clock, spare=tmp_path / "etc", is_stake=True)) == [{}]
 
 
 def test_the_office_goes_by_a_longer_range_again_once_stakes_do(fleet, monkeypatch, request):
@@ -481,8 +498,13 @@ def test_a_neighbour_that_differed_briefly_is_not_listed_for_hours_after_its_lin
     assert bool(own.report()["settings"]["differing"]) == is_listed
 
 
-def test_a_lone_stake_that_was_off_at_a_change_starts_on_the_new_speed_bound(fleet, request):
-    clock, late = rebooted(fleet, two_stakes(fleet)[0], 3 * 86400.0)
-    converse(clock, 10, late)
-    expect_failure(request, "it cannot tell its downtime from a clock that is ahead")
-    assert late.config.told.sheet.terrain.max_speed_m_per_day == 6
+@pytest.mark.parametrize("ahead_s", [3 * 86400.0, -30 * 86400.0])
+@pytest.mark.parametrize(("bound", "budget"), [(6, 7000), (2.5, 12000)])
+def test_a_lone_stake_that_was_off_at_a_change_takes_the_safer_of_each_setting(fleet, ahead_s, bound, budget):
+    assert settings(fleet, f"{BOUND}={bound}", f"radio.budget_bytes_per_hour={budget}", "--collected").exit_code == 0
+    clock, late = rebooted(fleet, partial(load_config, at_home(fleet)), ahead_s)
+    for rounds in 0, 300:
+        converse(clock, rounds, late)
+        sheet = late.config.told.sheet
+        assert sheet.terrain.max_speed_m_per_day == max(bound, 3)
+        assert sheet.radio.budget_bytes_per_hour == min(budget, 9000)

@@ -1,4 +1,5 @@
 import json
+import os
 import shutil
 import time
 from dataclasses import replace
@@ -184,6 +185,13 @@ def test_the_readings_in_a_file_that_a_gateway_set_aside_are_taken_and_nothing_e
     spool.set_aside_after(2e5)
     assert desk.take("west").exit_code == 0
     assert {name: len(rows) for name, rows in desk.rows().items() if rows} == {"acks": 4, "collected": 4}
+
+
+def test_a_file_stays_set_aside_after_a_power_cut(desk, monkeypatch):
+    spool, synced = desk.gateway("west", 0, 9e5, desk.report(9e5, Alarm(B, "lost", True))), []
+    monkeypatch.setattr("os.fsync", lambda fd: synced.append(os.listdir(fd)))
+    spool.set_aside_after(2e5)
+    assert [name.rpartition(".")[2] for name in synced[-1]] == ["misdated"]
 
 
 def test_a_list_that_is_cut_in_or_after_its_header_is_named_but_not_a_stakes_empty_one(desk, monkeypatch):

@@ -68,10 +68,25 @@ def test_a_provisioned_stake_believes_only_the_offices_receipts(desk, fleet, giv
     assert stake.ledger.uncollected()[0] == left.get(giver, READINGS)
 
 
+@pytest.mark.parametrize("giver", ["a bare hash", "a false release"])
+def test_a_stake_without_a_key_lets_go_of_no_reading_and_sends_each_only_once(fleet, giver):
+    path = fleet / "s2" / "stake.toml"
+    path.write_text(path.read_text().replace("receipt_key", "# receipt_key"))
+    gateway, stake, heard, shipped = Node(fleet, "s0"), Node(fleet, "s2", READINGS), [], []
+    for number in range(400):
+        output = gateway.wake(now_s := 5 * DAY_S + 60 * number, heard)
+        heard = stake.wake(now_s, output.payloads).payloads
+        shipped += [each for each in output.parcels if each[0] == parcel(READINGS[:1])[0]]
+        gateway.reporter.take_receipts(list(map(code_of, output.parcels)))
+        for each in READINGS if giver == "a false release" and number == 80 else ():
+            gateway.reporter._relay.release(parcel([each]))
+    assert stake.ledger.uncollected()[0] == READINGS and 0 < len(shipped) <= len(READINGS)
+
+
 def test_a_replacement_gets_its_own_key_and_a_copy_of_anothers_file_uses_none(fleet):
     told = load_config(path := fleet / "s2" / "stake.toml").told
     path.unlink()
     path.write_text(stake_text(str(fleet / "scenario.toml"), "s2", {}))
     assert told.receipt_key and load_config(path).told == told
     path.write_text((fleet / "s3" / "stake.toml").read_text().replace('id = "s3"', 'id = "s2"'))
-    assert load_config(path).told == replace(told, receipt_key=b"")
+    assert load_config(path).told == replace(told, receipt_key=None)

@@ -2,12 +2,13 @@
 
 import pytest
 
+from icestake.errors import LaterError
 from icestake.stake.clock.timekeeper import Timekeeper
 from icestake.stake.model import model_of
 from icestake.stake.ports import DAY_S, DataSheet, Fix, RadioSheet
 from icestake.stake.radio import wire
 from icestake.storage.memory import MemoryDisk
-from tests.stake.net import BOX, ROUND_S
+from tests.stake.net import BOX, ROUND_S, Net
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
 
@@ -129,3 +130,10 @@ def test_a_second_restart_does_not_end_the_wait():
     model, disk = model_of(DataSheet(), BOX, ROUND_S), MemoryDisk("a")
     Timekeeper(model, disk, 0, BOOT_S)
     assert not Timekeeper(model, disk, 0, BOOT_S + 30).may_date
+
+
+def test_a_client_is_told_why_a_stake_that_hears_no_receiver_takes_no_submission():
+    net = Net({"a": 0j, "b": 40 + 0j, "far": 900 + 0j}, gps=["far"]).run(25)
+    with pytest.raises(LaterError, match="no receiver's date"):
+        net.stakes["a"].submit(net.rounds * ROUND_S, "tape", net.stakes["b"].address, 40.0)
+    assert not list(net.run(5).disks["a"])

@@ -28,8 +28,11 @@ def parse_date(text: str) -> datetime:
 @click.option("--data", metavar="DIR", help="The folder of each stake's disk.")
 @click.option("--secret", metavar="FILE", help="Where each stake finds your own secret.  [default: one is drawn]")
 @click.option("--no-secret", is_flag=True, help="Sign no frames. Stakes then believe any radio in range.")
+@click.option("--head-start", is_flag=True, help="Stakes are switched on an hour before the start, or get --planted.")
 @click.option("--suspend", type=shlex.split, metavar="COMMAND", help="Suspends the computer of a stake on a battery.")
-def command(scenario: str, out: Path, start: datetime | None, no_secret: bool, **devices: object) -> None:
+def command(
+    scenario: str, out: Path, start: datetime | None, no_secret: bool, head_start: bool, **devices: object
+) -> None:
     """Write the file of every real stake, a handheld's file, a manifest and the planting waypoints."""
     from icestake.fleet.provision import provision
     from icestake.world.scenario import load_scenario
@@ -37,7 +40,8 @@ def command(scenario: str, out: Path, start: datetime | None, no_secret: bool, *
     if no_secret and devices["secret"]:
         raise click.UsageError("give only one of --secret and --no-secret")
     loaded = load_scenario(scenario)
-    provision(loaded, out, start, {key: name for key, name in devices.items() if name is not None}, not no_secret)
+    given = {key: name for key, name in devices.items() if name is not None}
+    provision(loaded, out, start, given, not no_secret, head_start)
     click.echo(f"Wrote ID/stake.toml for {len(loaded.stakes):,} stakes in {out}, with:")
     click.echo("  manifest.csv and planting.gpx  in the order of planting, receivers first")
     click.echo("  handheld.toml and ground.json  for each team's handheld")

@@ -28,6 +28,7 @@ def _print_unit(context: click.Context, _: click.Parameter, is_asked: bool) -> N
 @click.option("--status", is_flag=True, help="Show the running stake's estimate, alarms and devices.")
 @click.option("--readings", type=click.Path(dir_okay=False, path_type=Path), help="Copy all its readings to this CSV.")
 @click.option("--collect", type=click.Path(file_okay=False, path_type=Path), help="Collect its new readings to here.")
+@click.option("--planted", is_flag=True, help="Before its first start: tell it that it has just been planted.")
 @click.option("--write", metavar="ID", help="Write CONFIG.toml for this stake of --scenario.")
 @click.option("--scenario", metavar="SCENARIO", help="The survey. It also turns neighbours' addresses into ids.")
 @click.option("--radio", metavar="PORT", help="With --write: a serial port, or udp://HOST:PORT.")
@@ -45,6 +46,7 @@ def command(
     status: bool,
     readings: Path | None,
     collect: Path | None,
+    planted: bool,
     write: str | None,
     scenario: str | None,
     as_json: bool,
@@ -55,10 +57,10 @@ def command(
     from icestake.engines.device import control_socket
     from icestake.engines.device.config import load_config
 
-    tasks = status + sum(each is not None for each in (readings, collect, write))
+    tasks = status + planted + sum(each is not None for each in (readings, collect, write))
     named = {key: name for key, name in devices.items() if name is not None}
     if tasks > 1:
-        raise click.UsageError("give only one of --status, --readings, --collect and --write")
+        raise click.UsageError("give only one of --status, --readings, --collect, --planted and --write")
     if write is not None:
         return _write(path, write, scenario, named)
     if named:
@@ -70,6 +72,11 @@ def command(
     if status:
         report = control_socket.request(config.disk, do="status")
         click.echo(json.dumps(report) if as_json else _as_text(report, ids))
+    elif planted:
+        from icestake.engines.device.planting import give_word
+
+        give_word(config)
+        click.echo("It takes a head start if you start it before this computer restarts.")
     elif readings:
         from icestake.engines.device import collection
 
@@ -139,6 +146,8 @@ def _as_text(report: Mapping[str, Any], ids: Mapping[int, str]) -> str:
     lines.append(f"sent      {report['bytes_last_hour']:,} bytes in the last hour")
     if battery := report.get("battery"):
         lines.append(f"battery   {_battery_text(battery)}")
+    if not report.get("is_time_proven", True):
+        lines.append("time      NOT PROVED: it takes no reading until a receiver's date reaches it")
     if report.get("is_unable"):
         lines.append("takes     NO READINGS: its radio could not refill a lost disk in time; its log has the remedy")
     else:
@@ -149,6 +158,10 @@ def _as_text(report: Mapping[str, Any], ids: Mapping[int, str]) -> str:
         if pending := settings["pending"]:
             hours = (pending["at_s"] - report["t_s"]) / 3600
             lines.append(f"pending   in {hours:.1f} h: {_changes_text(pending['changes'])}")
+        if settings.get("is_asking"):
+            lines.append(
+                "WAITS     off the air, until a neighbour has told it whether the fleet's settings have changed"
+            )
         for sender, what in settings["differing"].items():
             lines.append(f"DIFFERS   from {ids.get(int(sender, 16), sender)} in its {what}")
         lines += [f"PROBLEM   {problem}" for problem in settings["problems"]]

@@ -47,7 +47,12 @@ Devices = Mapping[str, object]
 
 
 def provision(
-    scenario: Scenario, out: Path, start: datetime | None = None, devices: Devices | None = None, is_signed: bool = True
+    scenario: Scenario,
+    out: Path,
+    start: datetime | None = None,
+    devices: Devices | None = None,
+    is_signed: bool = True,
+    head_start: bool = False,
 ) -> None:
     """`devices` holds keys of `[devices]` for all stakes, but `gps` and `uplink` go only to those that have one.
 
@@ -77,7 +82,7 @@ def provision(
     name = scenario.survey or f"survey-{secrets.token_hex(6)}"
     secret = secrets.token_hex(32) if is_signed and "secret" not in given else None
     with new_fleet(scenario, out, start, name, secret) as fleet:
-        fleet.write_stakes(devices_of)
+        fleet.write_stakes(devices_of, head_start)
         sample = load_config(fleet.folder / folder_name(scenario.stakes.ids[0], fleet.scenario) / STAKE_FILE)
         refuse_short_rounds(sample.told, scenario.stakes.xy, scenario.name)
         fleet.write_waypoints()
@@ -138,13 +143,13 @@ class Fleet:
         self._shared = shared_settings(self.scenario) | {"office_key": key.public_key().public_bytes_raw().hex()}
         self._shared |= {"secret": secret} if secret else {"unsigned": True}
 
-    def write_stakes(self, devices_of: Callable[[int], Devices]) -> None:
+    def write_stakes(self, devices_of: Callable[[int], Devices], head_start: bool = False) -> None:
         stakes = self.scenario.stakes
         checked = {int(each.argmax()) for each in (stakes.gps, stakes.z, -stakes.z)}  # no other can be wrong alone
         for row, name in enumerate(tqdm(stakes.ids, "writing stakes' files", delay=2, leave=False)):
             path = self.folder / folder_name(name, self.scenario) / STAKE_FILE
             path.parent.mkdir()
-            settings = receipt_setting(self._key, name) | self._shared
+            settings = receipt_setting(self._key, name) | self._shared | ({"head_start": True} if head_start else {})
             _write_device(path, config_text(self.scenario, name, devices_of(row), settings))
             if row in checked:
                 try:

@@ -17,7 +17,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from icestake.errors import UserError
-from icestake.files import make_folder, write_whole
+from icestake.files import make_folder, sync_folder, write_whole
 from icestake.stake.model import Model, model_of
 from icestake.stake.ports import DataSheet, StakeConfig, TerrainSheet, address
 from icestake.storage.lines import checked_line, parsed_line
@@ -93,6 +93,7 @@ class Spool:
             if int(name.split("-")[1]) > t_s:
                 with suppress(OSError):
                     (self._folder / name).rename(self._folder / f"{name}{MISDATED}")
+                    sync_folder(self._folder)  # or a power cut would bring its reports back
 
     def new_receipts(self) -> list[bytes]:
         codes: list[bytes] = []

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Sequence
 
+from icestake.errors import LaterError
 from icestake.stake.bootstrap.anchors import Anchors
 from icestake.stake.bp.belief import Belief
 from icestake.stake.bp.censor import Censor
@@ -53,6 +54,7 @@ from icestake.stake.schedule.timetable import Timetable, has_windows, takes_turn
 from icestake.stake.schedule.turns import part_of
 
 SEEKING_ROUNDS = 90  # on a battery. Any stake that has a place to find has found it by then
+PROOF_ROUNDS = 20  # two fixes' worth. A client whose submission has waited so long after a boot is told why
 LISTENER_ROUNDS, LISTENER_SPANS = 300, 6  # a stake that is ranged has a listener for this long, or so many intervals
 
 
@@ -414,7 +416,10 @@ class Incarnation:
     def submit(self, now_s: float, key: str, peer: int, range_m: float) -> bool:
         self._gear.stir(ON_ERRAND)
         may_date = self._clock.may_date and bool(self.ledger.senders.lives)  # which are heard only if their time agrees
-        return self.ledger.submit(self._clock.between_wakes(now_s), key, peer, range_m, may_date)
+        is_acked = self.ledger.submit(self._clock.between_wakes(now_s), key, peer, range_m, may_date)
+        if not (is_acked or self._clock.is_proven) and self.neighbours.round > PROOF_ROUNDS:
+            raise LaterError("it can date no reading, since no receiver's date has reached it to prove its time")
+        return is_acked
 
     def _sync(self) -> None:
         fresh, acks, notes = self.ledger.sync(self._now_s)

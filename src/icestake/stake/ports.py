@@ -144,8 +144,10 @@ class StakeConfig:
     replayed: bool = False  # ranging returns field readings from a file, each of which is kept as it is
     survey: str = ""  # its name, start and CRS, which keep it apart from others on the same channel
     is_gateway: bool = False  # it has an uplink to the office
-    just_planted: bool = False  # told at one boot alone: it has sent nothing for an hour, so it may take a head start
-    receipt_key: bytes = b""  # with one, it believes only receipts that the office has sealed for it
+    head_start: bool = True  # its budget may run ahead after its planting, so a later life may have to repay that
+    just_planted: bool = False  # told at one boot alone: it has sent nothing for an hour
+    # It believes only receipts that the office has sealed with this. Empty: nobody can forge any, as in a run.
+    receipt_key: bytes | None = b""  # None: anybody can, so no receipt makes it let go of a reading
     mark: Mark | None = None
 
 

@@ -13,6 +13,7 @@ from icestake.stake.ledger.disk import Disk
 from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS
 from icestake.stake.model import model_of
 from icestake.stake.ports import Explanation, Fix, Frame, Gauges, Output, Reading, Sleep, StakeConfig, address
+from icestake.stake.radio.bucket import first_time_s
 from icestake.stake.radio.duplicates import Duplicates
 from icestake.stake.radio.neighbours import Neighbours
 from icestake.stake.radio.transmitter import Transmitter
@@ -34,7 +35,7 @@ class Stake:
     def __init__(self, config: StakeConfig, disk: Disk, now_s: float) -> None:
         model = model_of(config.sheet, config.box, config.round_s, config.replayed)
         self.address, self.alarms = address(config.id), Alarms()
-        self._clock = Timekeeper(model, disk, self.address, now_s, config.just_planted)
+        self._clock = Timekeeper(model, disk, self.address, now_s, first_time_s(config))
         is_restart = self._clock.now_s >= FIRST_BOOT_ROUNDS * config.round_s
         self._altitude_m: float | None = None  # by a live altimeter
         self._transmitter = Transmitter(config, self._clock.budget_s)

@@ -3,6 +3,7 @@ import pytest
 from icestake.engines.device.config import load_config
 from tests.engines.device.bench import Cable
 
+SAFE = 'survey = "east"\nunsigned = true\n'  # without which no stake starts on it
 CONFIG = """
 id = "S1"
 altitude_m = 800

@@ -16,7 +16,7 @@ from icestake.engines.device.port import Lines, Port
 from icestake.engines.device.radio import Meter, Radio, pack, unpack
 from icestake.engines.secret import Signer
 from icestake.stake.ports import Frame, address
-from tests.engines.device.bench import gga, sentence
+from tests.engines.device.bench import gga, rmc, sentence
 
 OWN = f"{address('S1'):012x}"
 
@@ -383,3 +383,37 @@ def test_a_fix_has_the_receivers_own_time_even_across_midnight(cable, port, conf
     for timer.t_s in 0.0, 20.0, 40.0:
         tell(cable, receiver, gga(9.0, 46.5, t_s=timer.t_s - 30))
     assert [fix.sky_s for fix in receiver.take_fixes()] == [sky_s]
+
+
+def fixes_after(cable, port, config, first, change=lambda body: body):
+    receiver = Receiver(port, config, timer := Timer())
+    for timer.t_s in 0.0, 20.0, 40.0:
+        body = change(gga(9.0, 46.5, t_s=timer.t_s).decode()[1:].partition("*")[0])
+        tell(cable, receiver, first(1783123200 + timer.t_s) + sentence(body))
+    return receiver.take_fixes(), receiver
+
+
+@pytest.mark.parametrize(
+    ("mode", "is_taken", "is_dated"), [("A", 1, 1), ("R", 1, 1), ("", 1, 1), ("E", 1, 0), ("S", 0, 0), ("M", 0, 0)]
+)
+def test_a_receiver_in_simulator_mode_gives_neither_a_date_nor_a_fix(cable, port, config, mode, is_taken, is_dated):
+    fixes, receiver = fixes_after(cable, port, config, lambda t_s: rmc(t_s, mode=mode))
+    assert [fix.sky_s for fix in fixes] == [86440 if is_dated else None] * is_taken
+    assert ("RMC" in (receiver.date_problem or "")) == (is_taken and not is_dated)
+
+
+@pytest.mark.parametrize(("datum", "is_taken"), [("W84", True), ("999", False), ("TOY", False)])
+def test_fixes_in_another_datum_are_refused(cable, port, config, datum, is_taken):
+    fixes, receiver = fixes_after(cable, port, config, lambda _: sentence(f"GPDTM,{datum},,0.0,N,0.0,E,0.0,W84"))
+    assert len(fixes) == is_taken and (is_taken or datum in receiver.problem)
+
+
+@pytest.mark.parametrize(
+    ("quality", "age", "is_taken"), [(4, "1.0", 1), (4, "", 1), (4, "900", 0), (2, "900", 0), (1, "900", 1)]
+)
+def test_a_fix_with_stale_corrections_is_refused(cable, port, config, quality, age, is_taken):
+    def corrected(body):
+        return body.replace(",1,9,", f",{quality},9,").removesuffix(",") + f"{age},0000"
+
+    fixes, receiver = fixes_after(cable, port, config, rmc, corrected)
+    assert len(fixes) == is_taken and (is_taken or "corrections" in receiver.problem)

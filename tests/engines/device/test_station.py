@@ -34,6 +34,7 @@ from icestake.stake.ports import Alarm, Ellipse, Estimate, Frame, Output, Readin
 from icestake.stake.radio import wire
 from icestake.world.scenario import load_scenario
 from tests.engines.device.bench import Cable
+from tests.engines.device.conftest import CONFIG, SAFE
 from tests.world import support
 
 STAKES = [{"x": 500_000, "y": 5_150_000, "z": 2900, "gps": 1}, {"x": 500_040, "y": 5_150_000, "z": 2910}]
@@ -67,7 +68,7 @@ def icestake(*arguments):
     ],
 )
 def test_a_wrong_config_is_refused_with_its_cause(path, old, new, cause):
-    path.write_text(path.read_text().replace(old, new))
+    path.write_text(SAFE + path.read_text().replace(old, new))
     result = icestake(path)
     assert result.exit_code == 2 and cause in result.output
 
@@ -98,19 +99,11 @@ def test_a_real_stake_pays_for_its_answers_unless_it_is_told_otherwise(path, tmp
     assert [load_config(each).told.sheet.ranging.answer_bytes for each in (path, tmp_path / "s0.toml")] == [paid] * 2
 
 
-@pytest.mark.parametrize(
-    "name",
-    [
-        'survey = "east"\n',
-        pytest.param(
-            "",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a name masks the ranging address"),
-        ),
-    ],
-    ids=["named", "unnamed"],
-)
-def test_last_seasons_stake_of_the_same_id_has_another_ranging_address(path, name):
-    text, addresses = name + path.read_text(), set()
+def test_last_seasons_stake_of_the_same_id_has_another_ranging_address(path):
+    """Only a name masks the address, so a file without one is refused."""
+    path.write_text("unsigned = true" + CONFIG)
+    assert (result := icestake(path)).exit_code == 2 and "no name" in result.output
+    text, addresses = 'survey = "east"\n' + path.read_text(), set()
     for start in ("2026-07-03", "2027-07-03"):
         path.write_text(text.replace("2026-07-03", start))
         addresses.add(ranging_address(address("S1"), load_config(path).told.survey))
@@ -205,13 +198,14 @@ def test_the_command_in_real_time_on_udp_with_a_ruined_disk_and_no_receiver(path
         systemd.settimeout(600)
         radio.settimeout(600)
         text = path.read_text().replace('"radio"', f'"udp://127.0.0.1:{radio.getsockname()[1]}"')
-        path.write_text(f"round_s = 1\n{text}[radio]\nbudget_bytes_per_hour = 540000\n")
+        path.write_text(f"round_s = 1\n{SAFE}{text}[radio]\nbudget_bytes_per_hour = 540000\n")
+        own = ranging_address(address("S1"), load_config(path).told.survey)
         environment = os.environ | {"NOTIFY_SOCKET": "@" + systemd.getsockname()[1:].decode()}
         with subprocess.Popen([sys.executable, "-m", "icestake", "stake", path], env=environment) as stake:
             try:
                 assert [systemd.recv(99), systemd.recv(99)] == [b"READY=1", b"WATCHDOG=1"]
                 while not (line := radio.recvfrom(999))[0].startswith(b"$SEND"):
-                    radio.sendto(pack("READY", f"{address('S1'):012x}"), line[1])
+                    radio.sendto(pack("READY", f"{own:012x}"), line[1])
                 status = icestake(path, "--status").output
             finally:
                 stake.terminate()

@@ -1,15 +1,16 @@
-"""What a real stake refuses to start with, and whom that spares."""
+"""What a real stake refuses to start with."""
 
 import pytest
 
 from icestake.engines.device import station
 from icestake.engines.device.config import load_config
 from icestake.engines.device.disk import own_disk
+from icestake.engines.device.vetting import vet
+from icestake.errors import UserError
 from icestake.stake.stake import Stake
 from icestake.storage.memory import MemoryDisk
 from tests.engines.device.conftest import CONFIG
 from tests.engines.device.test_station import icestake
-from tests.open_bugs.marks import expect_failure
 
 NAME, SECRET, KEY = 'survey = "east"\n', f'secret = "{32 * "a"}"\n', f'office_key = "{64 * "a"}"\n'
 STARTED = 7
@@ -35,10 +36,13 @@ def udp(host):
         (SECRET + CONFIG, 'survey = "NAME"'),
         (NAME + SECRET + udp("192.0.2.1"), "private_link"),
         (NAME + SECRET + KEY + udp("radio.invalid"), "private_link"),
+        (NAME + KEY + CONFIG, 'secret = "TEXT"'),
+        (CONFIG, 'survey = "NAME"'),
+        (NAME + udp("192.0.2.1"), "private_link"),
     ],
-    ids=["no name", "an address", "a host's name"],
+    ids=["no name", "an address", "a host's name", "provisioned by 0.9.0", "written by hand", "by hand, an address"],
 )
-def test_a_new_stake_refuses_unsafe_settings(start, text, remedy):
+def test_a_stake_refuses_unsafe_settings(start, text, remedy):
     for _ in range(2):
         assert (result := start(text)).exit_code == 2 and remedy in result.output
 
@@ -49,20 +53,24 @@ def test_a_new_stake_refuses_unsafe_settings(start, text, remedy):
         NAME + "unsigned = true" + CONFIG,
         NAME + SECRET + udp("[::1]"),
         NAME + SECRET + udp("192.0.2.1") + "private_link = true",
-        KEY + udp("192.0.2.1"),
-        CONFIG,
     ],
-    ids=["unsigned", "loopback", "private", "provisioned by 0.9.0", "written by hand"],
+    ids=["unsigned", "loopback", "private"],
 )
 def test_it_starts_with_safe_ones_or_those_that_are_meant(start, text):
     assert start(text).exit_code == STARTED
 
 
-def test_a_hand_written_file_without_a_secret_is_refused(start, caplog, request):
-    result = start(NAME + CONFIG)
-    assert "no secret" in caplog.text + result.output
-    expect_failure(request, "it may be a planted stake's, so it only warns")
-    assert result.exit_code == 2
+def test_a_hand_written_file_without_a_secret_is_refused(start):
+    assert (result := start(NAME + CONFIG)).exit_code == 2 and "no secret" in result.output
+
+
+def test_a_file_that_names_its_secret_is_bound_like_any_other(path):
+    (path.parent / "secret").write_text(32 * "a")
+    path.write_text(CONFIG + 'secret = "secret"')
+    with pytest.raises(UserError, match="no name"):
+        vet(load_config(path), path, 1.0)
+    path.write_text(NAME + CONFIG + 'secret = "secret"')
+    assert vet(load_config(path), path, 1.0), "its radio must count its answers, or give none"
 
 
 @pytest.mark.parametrize("rounds", [2, 16])

@@ -18,7 +18,7 @@ from tests.stake.plots import Plot
 from tests.world.support import fault, make, pairs
 
 
-def test_a_survey_is_judged_alike_from_under_half_of_its_rows(tmp_path, monkeypatch, request):
+def test_a_survey_is_judged_alike_from_under_half_of_its_rows(tmp_path, monkeypatch):
     plan = survey(Layout(40, 4, 11, speed_m_per_day=2.0), 300)
     others, (x, y) = np.array(plan.stakes.ids)[~plan.stakes.gps].tolist(), plan.stakes.xy[0].tolist()
     kinds = [("pause", 130), ("crash", 130), ("silence", 2400), ("pause", 1500), ("crash", 9000)]
@@ -41,22 +41,16 @@ def test_a_survey_is_judged_alike_from_under_half_of_its_rows(tmp_path, monkeypa
         np.testing.assert_allclose(getattr(thin.scores, name), getattr(whole.scores, name), atol=2e-3)
     times_s = range(12_000, 15_600, 60)
     surveys = [Survey([run]) for run in runs]
-    # Tools allow for a record's longest sleep. Here the handheld may come before any stake has slept through a pulse.
-    assert surveys[1].past.longest_sleep_s <= (carried_rows.PULSE_ROUNDS + 1) * scenario.round_s
-    surveys[0].past.longest_sleep_s = surveys[1].past.longest_sleep_s
     whole, thin = (np.array([each.vanished for each in one.moments(times_s)]) for one in surveys)
     assert whole[-1].any()
+    assert whole.sum() - thin.sum() <= whole.any(axis=0).sum(), "stakes vanish over a round later, on average"
     assert (whole.sum(axis=0) - thin.sum(axis=0)).max() <= 1, "a stake vanishes over a round later"
     assert (thin <= whole).all()
+    assert surveys[1].past.longest_sleep_s <= (carried_rows.PULSE_ROUNDS + 1) * scenario.round_s
     record, found = audit.Record([runs[1]], Truth(runs[1] / "scenario" / "scenario.toml")), Findings()
     audit.read_faults(record, None, found)
     audit.check_form(record, found)
     assert found.figures["stake-rounds with no row though running"] == 0
-
-    whole, thin = (np.array([each.vanished for each in Survey([run]).moments(times_s)]) for run in runs)
-    assert whole[-1].any()
-    assert (thin <= whole).all()
-    assert whole.sum() - thin.sum() <= whole.any(axis=0).sum(), "stakes vanish over a round later, on average"
 
 
 SLIPS = {

@@ -3,11 +3,11 @@
 import numpy as np
 import pytest
 
-from icestake.stake.clock.timekeeper import Timekeeper
-from icestake.stake.ports import DAY_S
+from icestake.stake.ports import DAY_S, StakeConfig
 from icestake.stake.radio.bucket import RUSH_S, WINDOW_S
+from icestake.stake.stake import Stake
 from icestake.storage.memory import MemoryDisk
-from tests.stake.net import MODEL, ROUND_S, Net, grid
+from tests.stake.net import BOX, ROUND_S, SHEET, Net, grid
 from tests.stake.schedule.watched import Watched, during
 
 NAMES = [f"s{n}" for n in range(16)]
@@ -15,10 +15,12 @@ NAMES = [f"s{n}" for n in range(16)]
 
 @pytest.mark.parametrize("clock_s", [0.0, 40 * DAY_S])
 def test_only_a_stake_that_is_told_of_its_planting_takes_it_and_only_once(clock_s):
-    disk = MemoryDisk("a")
-    assert Timekeeper(MODEL, disk, 0, clock_s, just_planted=True).budget_s == 0
-    assert Timekeeper(MODEL, disk, 0, clock_s, just_planted=True).budget_s == RUSH_S
-    assert Timekeeper(MODEL, MemoryDisk("a"), 0, clock_s).budget_s == RUSH_S
+    def budget_s(disk, **told):
+        return Stake(StakeConfig("a", 0.0, BOX, ROUND_S, SHEET, **told), disk, clock_s).clock.budget_s
+
+    assert budget_s(disk := MemoryDisk("a"), just_planted=True) == 0
+    assert budget_s(disk, just_planted=True) == budget_s(MemoryDisk("a")) == RUSH_S
+    assert budget_s(MemoryDisk("a"), just_planted=True, head_start=False) == WINDOW_S
 
 
 @pytest.mark.parametrize("disk", ["empty", "keep"])

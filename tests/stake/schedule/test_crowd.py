@@ -65,7 +65,7 @@ def test_hardly_a_frame_is_opened_but_those_of_peers_and_of_the_dozen_that_it_ov
 
     monkeypatch.setattr(Crowd, "sift", noted)
     net.run(40)
-    assert 20 * len(opened) < len(heard)
+    assert len(opened) <= 40 < len(heard) / 10  # about one of each of the 32 bystanders
 
 
 def test_frames_cut_short_are_counted_in_a_crowd():
@@ -77,8 +77,9 @@ def test_frames_cut_short_are_counted_in_a_crowd():
 
 
 def test_a_bystander_wiped_too_early_for_a_stamp_is_refilled():
-    net = crowd().run(1)
-    net.boot(BYSTANDER, wiped=True)
+    net = crowd()
+    net.gps.add(BY_ADDRESS[20])  # the others wake too early to afford a frame, which must prove the time
+    net.run(1).boot(BYSTANDER, wiped=True)
     net.run(30)
     acks = {ack for outputs in net.outputs.values() for output in outputs for ack in output.acks}
     early = {ack for ack in acks if ack.a == address(BYSTANDER) and ack.t_s < ROUND_S}

@@ -95,6 +95,10 @@ class StakeFile(Table):
     receipt_key: str | None = Field(default=None, pattern="^[0-9a-f]{12}-[0-9a-f]{32}$")  # its address, and its own key
     secret: str | None = Field(default=None, min_length=LEAST_BYTES)  # signs frames, unless devices.secret names a file
     unsigned: bool = False  # it is meant to have no secret
+    # Off, since a blank card that is not told of its planting must then repay one, at two thirds of its rate for 44
+    # minutes. On, a first map takes about half as long: for fleets that are planted before their start, or whose crews
+    # tell each stake. See journal/radio/the-head-start-rests-on-the-word-of-planting.md.
+    head_start: bool = False
     devices: Devices
     radio: RadioTable = RadioTable()
     ranging: RangingTable = Field(default=RangingTable(), validate_default=True)
@@ -209,8 +213,8 @@ def config_of(file: StakeFile, path: Path) -> Config:
     designation = designation_of(file.survey, file.start, file.crs)
     told = StakeConfig(file.id, file.altitude_m, (x0, y0, x1, y1), file.round_s, sheet, survey=designation)
     owner, _, key = (file.receipt_key or "").partition("-")
-    if owner == f"{address(file.id):012x}":  # a copy of another stake's file would believe no receipt
-        told = dataclasses.replace(told, receipt_key=bytes.fromhex(key))
+    is_own = owner == f"{address(file.id):012x}"  # a copy of another stake's file would believe no receipt
+    told = dataclasses.replace(told, head_start=file.head_start, receipt_key=bytes.fromhex(key) if is_own else None)
     if file.devices.uplink:
         refuse_small_frames(sheet.radio, path)
         told = dataclasses.replace(told, is_gateway=True)

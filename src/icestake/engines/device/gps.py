@@ -19,6 +19,11 @@ _NOT_MEASURED = {0: "it has no fix", 6: "it is dead reckoning", 7: "its position
 LEAST_SATELLITES = 4  # with three, a receiver assumes its height, and an error in that moves it sideways
 _FIELDS = 8  # up to the HDOP
 _RMC_FIELDS = 9  # up to the date
+_AGE_FIELD, _MODE_FIELD = 12, 11  # of `GGA`'s corrections, and of `RMC` since NMEA 2.3. Either may be left out
+MOST_CORRECTION_AGE_S = 60.0  # u-blox's default, after which its receivers stop using them
+_MEASURED_MODES = "", "A", "D", "F", "P", "R"  # autonomous, differential, RTK float, precise and RTK fixed
+_UNREAL_MODES = {"M": _NOT_MEASURED[7], "S": _NOT_MEASURED[8]}
+NO_DATE = "it gives no date, and no stake takes a reading until a receiver has; switch on its RMC sentence"
 _DATE_S = 3600.0  # a date counts if its own time of day is so near that of the fixes
 _PACE_S = 30.0  # within this span a backlog has drained, or has run ahead of the timer by more than ...
 _JITTER_S = 1.5  # ... a current sentence may
@@ -34,28 +39,35 @@ class Gga(NamedTuple):
     day_s: float  # since midnight, by the receiver
 
 
-def _parsed(sentence: bytes, count: int) -> NMEAMessage:
-    """Its first fields. Makers differ in the later ones."""
+def _parsed(sentence: bytes, count: int, place: int = 0) -> tuple[NMEAMessage, str]:
+    """Its first fields, since makers differ in the later ones. Also the text at that place, if it has any."""
     with suppress(NMEAMessageError, NMEAParseError, NMEATypeError):
         content, talker, kind, fields, checksum = get_parts(sentence)
         if len(fields) >= count and checksum.upper() == calc_checksum(content):
-            return NMEAMessage(talker, kind, GET, payload=fields[:count])
+            return NMEAMessage(talker, kind, GET, payload=fields[:count]), "".join(fields[place : place + 1])
     raise ValueError("its sentence is damaged")
 
 
-def read_rmc(sentence: bytes) -> datetime:
-    """Raises `ValueError` unless the receiver vouches for its date."""
-    rmc = _parsed(sentence, _RMC_FIELDS)
-    if rmc.status != "A" or "" in (rmc.date, rmc.time):
-        raise ValueError("it has no date")
-    return datetime.combine(rmc.date, rmc.time, UTC)
+def read_rmc(sentence: bytes) -> tuple[datetime | None, str | None]:
+    """The date, if the receiver vouches for it, and anything that speaks against its fixes. May raise `ValueError`."""
+    rmc, mode = _parsed(sentence, _RMC_FIELDS, _MODE_FIELD)
+    is_dated = rmc.status == "A" and mode in _MEASURED_MODES and "" not in (rmc.date, rmc.time)
+    return datetime.combine(rmc.date, rmc.time, UTC) if is_dated else None, _UNREAL_MODES.get(mode)
+
+
+def read_dtm(sentence: bytes) -> str | None:
+    """What speaks against its fixes. Another datum can be hundreds of metres off. May raise `ValueError`."""
+    datum = _parsed(sentence, 1)[1]
+    return None if datum == "W84" else f"its datum is {datum!r}; set it to WGS84, and restart this device"
 
 
 def read_gga(sentence: bytes, max_hdop: float) -> Gga:
     """Raises `ValueError`, with the cause, if the sentence is not to be used."""
-    gga = _parsed(sentence, _FIELDS)
+    gga, age_s = _parsed(sentence, _FIELDS, _AGE_FIELD)
     if gga.quality not in MEASURED:
         raise ValueError(_NOT_MEASURED.get(gga.quality, f"its fix has the unknown quality {gga.quality!r}"))
+    if gga.quality != 1 and not float(age_s or 0) <= MOST_CORRECTION_AGE_S:
+        raise ValueError(f"its corrections are over {MOST_CORRECTION_AGE_S:g} s old")
     if "" in (gga.numSV, gga.HDOP):
         raise ValueError("its sentence does not give the satellites and the HDOP")
     if gga.numSV < LEAST_SATELLITES:
@@ -126,12 +138,19 @@ class Receiver:
         self._due_s = -math.inf
         self.fixed_s = -math.inf
         self.problem: str | None = "it has sent no GGA sentence"
+        self.date_problem: str | None = None  # of the last fix
+        self._unreal: str | None = None  # by the last `RMC`
+        self._foreign: str | None = None  # by the last `DTM`
 
     def read(self) -> None:
         for sentence in self.port.read():
             if sentence[3:7] == b"RMC,":
                 with suppress(ValueError):
-                    self._epoch_s = read_rmc(sentence).timestamp() - self._clock.timer_s()
+                    dated, self._unreal = read_rmc(sentence)
+                    self._epoch_s = dated.timestamp() - self._clock.timer_s() if dated else self._epoch_s
+            elif sentence[3:7] == b"DTM,":
+                with suppress(ValueError):
+                    self._foreign = read_dtm(sentence)
             elif sentence[3:7] == b"GGA,":
                 timer_s = self._clock.timer_s()
                 try:
@@ -148,7 +167,7 @@ class Receiver:
         return fixes
 
     def _consider(self, timer_s: float, gga: Gga) -> None:
-        problem = self.freshness.problem(timer_s, gga.day_s)
+        problem = self._unreal or self._foreign or self.freshness.problem(timer_s, gga.day_s)
         if timer_s >= self._due_s:
             if problem:
                 raise ValueError(problem)
@@ -171,4 +190,4 @@ class Receiver:
         self._fixes.append(fix)
         # One an interval on average, yet none is lost from a receiver that speaks only that often, give or take.
         self._due_s = max(self._due_s + self._interval_s, fix.t_s + 0.9 * self._interval_s)
-        self.fixed_s = fix.t_s
+        self.fixed_s, self.date_problem = fix.t_s, NO_DATE if fix.sky_s is None else None

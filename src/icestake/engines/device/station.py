@@ -8,6 +8,7 @@ import select
 import socket
 from collections.abc import Callable
 from contextlib import ExitStack, closing, suppress
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import Any, cast
@@ -21,6 +22,7 @@ from icestake.engines.device.dating import Dating
 from icestake.engines.device.disk import own_disk
 from icestake.engines.device.gps import Receiver
 from icestake.engines.device.outlets import Outlets
+from icestake.engines.device.planting import take_word
 from icestake.engines.device.port import RETRY_S, Port
 from icestake.engines.device.radio import Radio
 from icestake.engines.device.refill import fitting_its_disk
@@ -37,6 +39,7 @@ from icestake.stake.clock import logbook
 from icestake.stake.clock.slew import QUEUE_S
 from icestake.stake.ledger.disk import DiskError
 from icestake.stake.ports import DAY_S, Frame, Gauges, Pattern, Relaying, Sleep, StakeLike
+from icestake.stake.radio.bucket import WINDOW_S
 from icestake.world.dozing import check_sleep
 
 RANGING_SHARE = 0.5  # of a round: the longest wait for the radio's answers ...
@@ -55,7 +58,7 @@ def run(path: Path, speedup: float | None = None, publish: Publish | None = None
     outbox = Path(config.devices.uplink) / PROBLEMS_FILE if config.devices.uplink else None
     config.read_secret()  # a faulty one is named first
     is_vetted = vet(config, path, clock.speedup)
-    updates = Updates(partial(load_config, path), clock, inboxes, outbox, path.parent / SPARE_FOLDER, doubts_clock=True)
+    updates = Updates(partial(load_config, path), clock, inboxes, outbox, path.parent / SPARE_FOLDER, is_stake=True)
     for changes in itertools.count():
         _run_until_changed(updates, clock, publish, is_vetted, is_warm=changes > 0)
 
@@ -88,11 +91,15 @@ def _run_until_changed(updates: Updates, clock: Clock, publish: Publish | None, 
         station.count_syncs = lambda: disk.syncs
         station.outlets = Outlets(config, clock.speedup)
         _tell_systemd(b"READY=1")
-        station.await_start(logbook.has_entry(disk))
+        silent_s = station.await_start(logbook.has_entry(disk))
+        told = replace(fitting_its_disk(config, disk), just_planted=take_word(config) or silent_s >= WINDOW_S)
+        if told.receipt_key is None and config.office_key:
+            log.warning("its file has no receipt_key of its own, so it keeps all readings until a crew collects them")
 
         def make_stake(now_s: float) -> Stake:
-            station.follow(updates, (stake := Stake(fitting_its_disk(config, disk), disk, now_s)).lend)
+            station.follow(updates, (stake := Stake(told, disk, now_s)).lend)
             radio.dating = Dating(stake.clock, stake.seed, station.booted_s)
+            station.is_proven = lambda: stake.clock.is_proven
             return stake
 
         station.live(make_stake, publish)
@@ -118,6 +125,7 @@ class Station:
         self._listener, self._altimeter = listener, altimeter
         self.upkeep: Callable[[], socket.socket | None] = lambda: None  # before each wake; may give a new listener
         self.outlets: Outlets | None = None
+        self.is_proven: Callable[[], bool] = lambda: True  # the stake's time
         self._status = Status(config, clock, radio, receiver, altimeter)
         self._stake: StakeLike | None = None
         self._updates: tuple[Updates, Callable[[int], bool]] | None = None
@@ -132,18 +140,20 @@ class Station:
         """`live` then returns when the fleet's settings change. `pay` takes bytes out of the stake's budget."""
         self._updates, self._status.updates = (updates, pay), updates.report
 
-    def await_start(self, has_run: bool = False) -> None:
-        clock, start = self._clock, Start(self._config, self._clock, has_run)
+    def await_start(self, has_run: bool = False) -> float:
+        """Returns how long it has waited, in silence."""
+        clock, start, began_s = self._clock, Start(self._config, self._clock, has_run), self._clock.timer_s()
         if clock.now_s() < 0 and not start.why_clock_is_wrong:
             log.info("waiting %.0f s for the survey's start", -clock.now_s() / clock.speedup)
         while (early_s := -clock.now_s()) > 0:
             if why := start.why_clock_is_wrong:
                 log.warning("the clock is %.1f days before the survey's start, but is wrong: %s", early_s / DAY_S, why)
-                return
+                break
             self._poll(early_s, takes_requests=True)
             start.hear(self._radio.take_frames())
             if self._receiver:
                 self._receiver.take_fixes(math.inf)
+        return clock.timer_s() - began_s
 
     def live(
         self, make_stake: Callable[[float], StakeLike], publish: Callable[[control_socket.Message], None] | None
@@ -176,22 +186,24 @@ class Station:
             stake.read_gauges(Gauges(self._altimeter.altitude_m if self._altimeter else None, radio.answers))
         # Its neighbours take a live altitude on trust, so without one the stake keeps off the air and widens.
         is_off_air = bool(self._altimeter and self._altimeter.is_overdue)
-        peers = stake.listen(now_s, [] if is_off_air else frames, fixes, timer_s - self.booted_s)
+        is_asking = bool(self._updates and self._updates[0].is_asking)  # its file's budget may be out of date
+        peers = stake.listen(now_s, [] if is_off_air or is_asking else frames, fixes, timer_s - self.booted_s)
         # After a stall, a range would bear an old time, and bytes paid for long ago could crowd a later hour.
         stalled_s = -math.inf if is_off_air else timer_s + MOST_RANGING_S + QUEUE_S
         until_s = min(clock.timer_s() + min(RANGING_SHARE * round_s, MOST_RANGING_S), stalled_s)
-        radio.ask_ranges(peers, until_s)
+        radio.ask_ranges(peers, -math.inf if is_asking else until_s)
         while radio.is_ranging and (left_s := until_s - clock.timer_s()) > 0:
             self._poll(left_s, takes_requests=False)  # the stake takes nothing between `listen` and `speak`
-        notices = []
+        notices, self._status.is_proven = [], self.is_proven()
         if self._updates:
+            self._updates[0].doubts_clock &= not self.is_proven()
             self._updates[0].lead_s = self._status.lead_s = stake.now_s - now_s
             notices = self._updates[0].speak(self._updates[1])
         output = stake.speak(radio.take_ranges())
-        for payload in (*output.payloads, *notices):
+        for payload in notices if is_asking else (*output.payloads, *notices):
             if clock.timer_s() <= stalled_s:
                 radio.send(payload, is_dated=payload not in notices)  # a notice must reach any clock and release
-        radio.allow(output.answers)
+        radio.allow(0 if is_asking else output.answers)
         self._lie_down(timer_s, output.sleep, output.relay_on)
         self._status.take(timer_s, output)
         if self.outlets:
@@ -217,6 +229,8 @@ class Station:
     def _relay(self, stake: Relaying, frames: list[Frame]) -> None:
         now_s, timer_s = self._clock.now_s(), self._clock.timer_s()
         dated = [each._replace(t_s=each.t_s + now_s - timer_s) for each in frames]
+        if self._updates and self._updates[0].is_asking:
+            return
         for payload in stake.relay(now_s, dated, timer_s - self.booted_s):
             if self._clock.timer_s() <= timer_s + QUEUE_S:
                 self._radio.send(payload)

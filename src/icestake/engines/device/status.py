@@ -29,6 +29,7 @@ class Status:
         self._alarms: set[tuple[int, str]] = set()
         self._fill = 0.0
         self.lead_s = 0.0  # of the survey's time over the clock
+        self.is_proven = False  # that time
         self._wakes = 0
         self._ports = {"radio": radio.port} | ({"gps": receiver.port} if receiver else {})
         self._altimeter = altimeter
@@ -65,6 +66,7 @@ class Status:
             "stake": self._told.id,
             "address": f"{address(self._told.id):012x}",
             "t_s": self._clock.now_s() + self.lead_s,
+            "is_time_proven": self.is_proven,
             "estimate": self._estimate and self._carried(self._estimate),
             "alarms": [{"about": f"{about:012x}", "kind": kind} for about, kind in sorted(self._alarms)],
             "devices": {role: problem or "working" for role, problem in problems.items()},
@@ -91,7 +93,8 @@ class Status:
             problems["altimeter"] = self._altimeter.problem
         if receiver:
             is_mute = timer_s - receiver.fixed_s > _MISSED_FIXES * self._told.sheet.gps.interval_s
-            problems["gps"] = receiver.port.problem or receiver.problem or ("it has fallen silent" if is_mute else None)
+            problem = receiver.port.problem or receiver.problem or ("it has fallen silent" if is_mute else None)
+            problems["gps"] = problem or receiver.date_problem
         return problems
 
     def _carried(self, estimate: Estimate) -> dict[str, Any]:

@@ -24,6 +24,7 @@ MOST_NEIGHBOURS, MOST_ASSEMBLIES = 1024, 4
 _HEAD = struct.Struct("<BHHB")  # a mark, the rank, and 16 times the pieces plus this one's place (0: an advert)
 _ADVERT = struct.Struct("<6sHHi")  # the sender, digests of its release and its settings, and its clock
 _MARK, _CHECK_BYTES = 0, 4
+ASKING = 0xFFFF  # as the digest of its settings: the sender has heard no advert yet, and wants one at once
 # These wake a sleeping stake for a notice, which has two pieces or more, and not for an advert.
 PIECES = tuple(Pattern(0, _HEAD.pack(0xFF, 0, 0, bit), _HEAD.pack(_MARK, 0, 0, bit)) for bit in (0x20, 0x40, 0x80))
 
@@ -38,7 +39,7 @@ class Neighbour(NamedTuple):
 
 
 def digest(text: str) -> int:
-    return zlib.crc32(text.encode()) & 0xFFFF
+    return min(zlib.crc32(text.encode()) & 0xFFFF, ASKING - 1)
 
 
 class Trickle:
@@ -88,6 +89,8 @@ class Trickle:
             self.neighbours[address] = Neighbour(t_s, number, release, settings, clock_s, differed_s)
             if len(self.neighbours) > MOST_NEIGHBOURS:
                 del self.neighbours[next(iter(self.neighbours))]
+            if settings == ASKING:
+                self._hurry()
             if rank < self.notice.rank and t_s >= self._answered_s + REPEAT_ROUNDS * self._round_s:
                 self._asked, self._answered_s = set(range(self._count)), t_s
         return True

@@ -16,7 +16,7 @@ from icestake.engines.device.clock import Clock
 from icestake.engines.device.config import Config
 from icestake.engines.device.handover import Handover
 from icestake.engines.device.notice import MOST_BYTES, NONE, RELEASE, SUFFIX, Changes, verify
-from icestake.engines.device.trickle import Trickle, digest
+from icestake.engines.device.trickle import ASKING, Trickle, digest
 from icestake.errors import UserError
 from icestake.files import listed, make_folder, write_whole
 from icestake.stake.model import model_of
@@ -38,8 +38,8 @@ def _stranger(payload: bytes, seed: int) -> bytes:
 class Updates:
     """`load` gives the device's config with some changes made. A gateway lists its problems in `outbox`.
 
-    The notice is stored beside the disk, and again in the folder `spare`. A stake `doubts_clock` at a boot. A handheld
-    checks its own by GPS, and must widen its saved hazards by the newest speed bound at once.
+    The notice is stored beside the disk, and again in the folder `spare`. A stake `doubts_clock` until its time is
+    proven. A handheld checks its own by GPS, and must widen its saved hazards by the newest speed bound at once.
     """
 
     def __init__(
@@ -49,7 +49,7 @@ class Updates:
         inboxes: Sequence[Path] = (),
         outbox: Path | None = None,
         spare: Path | None = None,
-        doubts_clock: bool = False,
+        is_stake: bool = False,
     ) -> None:
         self._load, self._clock, self._outbox = load, clock, outbox
         self.config = config = load({})
@@ -64,14 +64,13 @@ class Updates:
         self._handover = Handover(config, clock, self._release)
         self.lead_s = 0.0  # of the survey's time over the clock, once a stake knows it
         self._booted_s, self._in_force_path, self._in_force = clock.timer_s(), self._path.with_suffix(".in-force"), b""
-        self._pending_path, self._pending = self._path.with_suffix(".pending"), b""
+        self._answered_path, self.doubts_clock = self._path.with_suffix(".answered"), is_stake
+        self.is_asking = is_stake and bool(self._key) and not os.path.exists(self._answered_path)  # and sends no more
         self._restore()
         with suppress(OSError):
             self._in_force = self._in_force_path.read_bytes()
-        with suppress(OSError):
-            self._pending = self._pending_path.read_bytes()
-        self._pending_at_boot = self._pending if doubts_clock else b""
         self._changes: Changes = {}
+        self._taken_precautions: Changes = {}
         self._problems: dict[str, str] = {}  # by topic
         self.apply()
 
@@ -105,21 +104,22 @@ class Updates:
         if not self._key:
             return False
         self._note_in_force()
-        self._note_pending()
+        if self.is_asking:
+            self._note_answer()
         self._keep_spare()
         before, changes = self.config, dict(self._trickle.notice.changes_at(self._agreed_s()))
         self._change_release(str(changes.pop(RELEASE, self._handover.first)))
-        if changes != self._changes:
-            self._changes = changes
+        if (changes, precautions := self._precautions()) != (self._changes, self._taken_precautions):
+            self._changes, self._taken_precautions = changes, precautions
             try:
-                self.config = self._load(changes)
-                log.info("the settings now differ from its file by %s", changes)
+                self.config = self._load(changes | precautions)
+                log.info("the settings now differ from its file by %s", changes | precautions)
                 self._note("settings", "")
             except UserError as error:
                 self._note("settings", f"it cannot take the new settings, and keeps the old: {error}")
         sheet = self.config.told.sheet
         shared = replace(sheet, terrain=replace(sheet.terrain, map_scale=1.0)), self.config.told.round_s
-        self._trickle.announce(digest(self._release), digest(repr(shared)))
+        self._trickle.announce(digest(self._release), ASKING if self.is_asking else digest(repr(shared)))
         self._tell_office()
         return self.config != before
 
@@ -132,11 +132,13 @@ class Updates:
             f"{sender:012x}": "release" if each.release != release else "settings"
             for sender, each in sorted(self._trickle.neighbours.items())
             if (each.release, each.settings) != (release, settings) and not (has_changed and each.clock_s < changed_s)
+            if ASKING not in (each.settings, settings)
             if not self._trickle.is_outdated(each, self._clock.timer_s())
         }
         is_pending = self._agreed_s() < notice.at_s
         pending = {"at_s": notice.at_s, "changes": notice.after} if notice.number and is_pending else None
         state = {"notice": notice.number, "changes": self._changes, "pending": pending, "differing": differing}
+        state |= {"precautions": self._taken_precautions, "is_asking": self.is_asking}
         return {"release": self._release, "settings": state | {"problems": list(self._problems.values())}}
 
     def _least_s(self) -> float:
@@ -147,22 +149,33 @@ class Updates:
         return max(self._clock.now_s() + self.lead_s, self._least_s())
 
     def _agreed_s(self) -> float:
-        """A clock that passed the notice's time while the device was off may be wrong. It counts only once alone."""
+        """A clock that it doubts has no vote. Alone with such a clock, it counts no notice as due."""
         trickle, timer_s = self._trickle, self._clock.timer_s()
-        agreed_s = trickle.agreed_s(timer_s, self._own_s())
-        is_doubted = trickle.notice.at_s > 0 and trickle.notice.signed == self._pending_at_boot
-        if is_doubted and timer_s < self._booted_s + trickle.memory_s:
-            agreed_s = statistics.median_high(trickle.clocks_s(timer_s) or [-math.inf])
-        return max(agreed_s, self._least_s())
+        if self.doubts_clock and trickle.notice.at_s > 0:
+            return max(statistics.median_high(trickle.clocks_s(timer_s) or [-math.inf]), self._least_s())
+        return max(trickle.agreed_s(timer_s, self._own_s()), self._least_s())
 
-    def _note_pending(self) -> None:
+    def _precautions(self) -> Changes:
+        """While it cannot tell whether its notice is due: what of that is safer than the settings before it."""
         notice = self._trickle.notice
-        if self._own_s() < notice.at_s:
-            self._pending_at_boot = b""
-        if (pending := notice.signed if self._agreed_s() < notice.at_s else b"") != self._pending:
-            with suppress(OSError):  # reported with the notice itself
-                write_whole(self._pending_path, pending)
-                self._pending = pending
+        if self._agreed_s() > -math.inf:
+            return {}
+        with suppress(UserError):  # which is reported once they are due
+            changes = ({name: each[name] for name in each if name != RELEASE} for each in (notice.before, notice.after))
+            sheets = [self._load(each).told.sheet for each in changes]
+            return {
+                "radio.budget_bytes_per_hour": min(each.radio.budget_bytes_per_hour for each in sheets),
+                "terrain.max_speed_m_per_day": max(each.terrain.max_speed_m_per_day for each in sheets),
+            }
+        return {}
+
+    def _note_answer(self) -> None:
+        """A blank card may have replaced one that held a notice. Any advert tells it of that."""
+        trickle = self._trickle
+        if trickle.notice.number or (trickle.neighbours and not trickle.is_behind(self._clock.timer_s())):
+            self.is_asking = False
+            with suppress(OSError):  # it asks again at its next boot
+                write_whole(self._answered_path, b"")
 
     def _note_in_force(self) -> None:
         """Once a neighbour has seen the notice's time come too, no clock that goes back undoes it."""
@@ -200,9 +213,8 @@ class Updates:
     def _keep_spare(self) -> None:
         if not (self._spare and self._trickle.notice.number):
             return
-        marks = (self._in_force_path, self._in_force), (self._pending_path, self._pending)
         try:
-            for path, signed in (self._path, self._trickle.notice.signed), *marks:
+            for path, signed in (self._path, self._trickle.notice.signed), (self._in_force_path, self._in_force):
                 if not (copy := self._spare / path.name).exists() or copy.read_bytes() != signed:
                     make_folder(self._spare)
                     write_whole(copy, signed)
@@ -216,7 +228,6 @@ class Updates:
                 self._trickle.offer(verify((spare / self._path.name).read_bytes(), self._key))
                 make_folder(self._path.parent)
                 self._in_force = (spare / self._in_force_path.name).read_bytes()
-                self._pending = (spare / self._pending_path.name).read_bytes()
 
     def _offer(self, path: Path, signed: bytes) -> None:
         """Raises `ValueError` if the file is neither taken nor merely an old one."""

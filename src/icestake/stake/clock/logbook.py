@@ -89,7 +89,7 @@ def unseen_s(last: Entry, evidence_s: float | None, lease_s: float) -> float:
     return min(max(lease_s - last.doubt_s, UNSEEN_SHARE * lived_s), lived_s, DAY_S)
 
 
-def at_boot(disk: Disk, clock_s: float, model: Model, tolerance_s: float, just_planted: bool) -> tuple[Entry, bool]:
+def at_boot(disk: Disk, clock_s: float, model: Model, tolerance_s: float, budget_s: float) -> tuple[Entry, bool]:
     """A life's first entry, and whether its time is only a guess because the clock has been set back.
 
     The clock may have been stepped while the stake was off, and a step back can pass for a shorter downtime. So the
@@ -98,12 +98,12 @@ def at_boot(disk: Disk, clock_s: float, model: Model, tolerance_s: float, just_p
     lease_s = LEASE_ROUNDS * model.round_s
     last, evidence_s = _load(disk), stored_evidence_s(disk)
     if last is None:
-        last = Entry(-tolerance_s, 0.0, 0.0, 0.0, 0.0, 0.0 if just_planted else RUSH_S, math.inf)
+        last = Entry(-tolerance_s, 0.0, 0.0, 0.0, 0.0, budget_s, math.inf)
     else:
         if evidence_s is not None and evidence_s > last.first_s + 1:
             last = last._replace(doubt_s=max(last.doubt_s, 0.0))
         doubt_s = last.doubt_s + unseen_s(last, evidence_s, lease_s)
-        last = last._replace(doubt_s=doubt_s, budget_s=max(last.budget_s, RUSH_S))
+        last = last._replace(doubt_s=doubt_s, budget_s=max(last.budget_s, budget_s, RUSH_S))
     floor_s = last.time_s if evidence_s is None else max(last.time_s, evidence_s)
     offsets_s = [last.offset_s, 0.0] if abs(last.offset_s) > tolerance_s else [last.offset_s]  # it may have been mended
     earliest_s = max(floor_s, _last_wake_s(disk, last)) - 1.0

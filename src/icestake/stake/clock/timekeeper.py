@@ -25,7 +25,7 @@ from icestake.stake.ledger.disk import Disk
 from icestake.stake.model import Model
 from icestake.stake.ports import Estimate, Fix, Frame
 from icestake.stake.radio import wire
-from icestake.stake.radio.bucket import WINDOW_S
+from icestake.stake.radio.bucket import RUSH_S, WINDOW_S
 from icestake.stake.radio.transmitter import Transmitter
 
 LEAST_TOLERANCE_S = 20.0
@@ -50,7 +50,8 @@ def is_statement(message: wire.Message) -> bool:
 class Timekeeper:
     """In each wake: `wake`, `agreeing`, `settle`, then `refill`; and `vouch` for the estimate."""
 
-    def __init__(self, model: Model, disk: Disk, own_address: int, clock_s: float, just_planted: bool = False) -> None:
+    def __init__(self, model: Model, disk: Disk, own_address: int, clock_s: float, budget_s: float = RUSH_S) -> None:
+        """`budget_s` is the least that the budget's time can be."""
         radio, self._round_s, self._disk, self._own = model.sheet.radio, model.round_s, disk, own_address
         burst_bytes = radio.budget_bytes_per_hour * max(0.2, model.round_s / 3600) + radio.max_frame_bytes
         self._trip_s = radio.delay_s + radio.jitter_s / 2
@@ -61,7 +62,7 @@ class Timekeeper:
         self._slew = Slew(self._usual_s - max(apart_s - model.round_s / 4, 0.0) + self._tick_s, self._trip_s)
         self._drift, self._survey_radius_m = radio.clock_drift_ppm * 1e-6, model.box_radius_m
         self._lease_s = logbook.LEASE_ROUNDS * model.round_s
-        entry, is_guess = logbook.at_boot(disk, clock_s, model, self.tolerance_s, just_planted)
+        entry, is_guess = logbook.at_boot(disk, clock_s, model, self.tolerance_s, budget_s)
         self.now_s, self._offset_s, epoch, self._doubt_s, self._blind_s, self._budget_from_s, self._first_s = entry
         # The epoch never follows the neighbours' time, which a lost disk would forget. It counts on from the
         # clock, and first waits at a value that no earlier life with a sound clock can have passed.
@@ -125,6 +126,10 @@ class Timekeeper:
     def has_news(self) -> bool:
         """Whether it needs `settle` and `call` in this wake."""
         return self._objections.is_due(self._round)
+
+    @property
+    def is_proven(self) -> bool:
+        return self._is_proven
 
     @property
     def may_date(self) -> bool:

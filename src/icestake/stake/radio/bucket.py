@@ -7,7 +7,7 @@ the stake's planting, and runs on the boot timer (`Timekeeper.budget_s`), so no 
 
 import math
 
-from icestake.stake.ports import RadioSheet
+from icestake.stake.ports import RadioSheet, StakeConfig
 
 WINDOW_S = 3601.0  # a second over the hour, so that rounding in time stamps cannot matter
 DEPTH_SHARE = 1 / 15  # of the budget: four rounds' bytes at the default round
@@ -15,6 +15,13 @@ LONGEST_MESSAGE_BYTES = 255  # small frames carry a message in fragments, which 
 RUSH_S = 960.0  # the head start: the time after its planting, when a stake has the most to say ...
 RUSH_FACTOR = 1.93  # ... refills this much faster, and the rest of the first hour repays it
 FILLED_S = 120.0  # nothing was sent in the hour before, so one bucketful comes free in this time
+
+
+def first_time_s(config: StakeConfig) -> float:
+    """Where a blank disk begins. Unless it is told of its planting, it owes all that an earlier life may have taken."""
+    if not config.head_start:
+        return WINDOW_S
+    return 0.0 if config.just_planted else RUSH_S
 
 
 class Bucket:

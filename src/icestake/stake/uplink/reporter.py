@@ -283,7 +283,7 @@ class Reporter:
 
     def _settle(self, receipts: Sequence[bytes], released: Sequence[bytes], ledger: Ledger) -> None:
         for receipt in receipts:
-            if not seals.is_believed(receipt, self._key):
+            if not seals.is_believed(receipt, self._key or b""):
                 continue
             code = receipt[:CODE_BYTES]
             news, shipped = self._news.pop(code, None), self._shipped.pop(code, None)
@@ -302,7 +302,7 @@ class Reporter:
             with suppress(ValueError):
                 ledger.forget(readings := parcels.unpack_readings(parcel))
                 self._safe += filter(self._may_be_released, readings)
-        if self._safe and self._rounds.number // MARK_ROUNDS > self._marked // MARK_ROUNDS:
+        if self._safe and self._key is not None and self._rounds.number // MARK_ROUNDS > self._marked // MARK_ROUNDS:
             ledger.collected(b"".join(map(mark_of, self._safe)))  # if the disk fails, they are sent again
             self._safe = []
         self._marked = self._rounds.number

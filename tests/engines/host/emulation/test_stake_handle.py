@@ -1,11 +1,14 @@
-"""What a stake's host makes of its answers to clients."""
+"""What a stake's host makes of its answers to clients, and what it tells it at a boot."""
 
 from unittest.mock import Mock
 
 import pytest
 
+from icestake.engines.host.emulation import emulator_process, stake_handle
 from icestake.engines.host.emulation.stake_handle import StakeHandle
+from icestake.engines.host.share import Share
 from icestake.errors import CollectFirstError, OpenOutcomeError
+from tests.world.support import make
 
 
 def test_a_call_that_outlived_its_stake_is_not_told_that_nothing_was_kept(tmp_path):
@@ -29,3 +32,19 @@ def test_a_call_whose_offer_an_earlier_life_of_the_other_end_may_hold_stays_open
         member.submit(ticket, 0.0, "tape", 7, 40.0)
         member.submitted(ticket, None, False, refusal("full"))
     assert [call.args[-1].exit_code for call in home.answer.call_args_list[1:]] == codes
+
+
+@pytest.mark.parametrize(("step", "may_have_run", "told"), [(0, False, "ab"), (3, False, "ab"), (3, True, "b")])
+def test_only_one_boot_on_one_life_of_a_host_is_told_of_a_planting(tmp_path, monkeypatch, step, may_have_run, told):
+    scenario = make(tmp_path, [{"id": "a"}, {"id": "b", "planted_s": 600}], duration_s=3600)
+    monkeypatch.setattr(stake_handle, "Channel", channel := Mock())
+    monkeypatch.setattr(emulator_process, "Channel", Mock())
+    nursery = Mock(spawn=lambda: (1, None))
+    host = emulator_process.EmulatorProcess(Share(scenario, tmp_path / "run"), 0, tmp_path, Mock(), nursery)
+    monkeypatch.setattr(host, "report", Mock())
+    host.prepare(step, may_have_run)
+    host._apply_events(900.0, {})
+    for member in host._members.values():  # as after an unexpected death
+        member.boot(900.0)
+    configs = [call.args[1] for call in channel.return_value.send.call_args_list if call.args[0] == "boot"]
+    assert len(configs) == 4 and "".join(each.id for each in configs if each.just_planted) == told

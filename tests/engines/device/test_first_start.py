@@ -1,0 +1,82 @@
+"""What a real stake with a blank card may send: a head start if it is told, and only adverts until it hears one."""
+
+import random
+import shutil
+
+import pytest
+
+from icestake.engines import firmware
+from icestake.engines.device import planting, station
+from icestake.engines.device.notice import NONE
+from icestake.engines.device.radio import pack
+from icestake.engines.device.trickle import Trickle
+from icestake.stake.radio.bucket import RUSH_S, WINDOW_S
+from icestake.stake.stake import Stake
+from tests.engines.device.conftest import CONFIG, SAFE
+from tests.engines.device.test_station import Script, icestake
+
+
+@pytest.fixture
+def boot(path, monkeypatch):
+    """Starts the stake at a time of its clock, and returns its budget's time."""
+    path.write_text(f"head_start = true\n{SAFE}{CONFIG}")
+    monkeypatch.setattr(firmware, "warm_up", lambda **_: None)
+
+    def stop(*told):
+        raise KeyboardInterrupt(Stake(*told).clock.budget_s)
+
+    def start(clock_s):
+        with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt) as stopped:
+            script = Script(patch, clock_s)
+            patch.setattr(station, "Clock", lambda *_: script)
+            patch.setattr(firmware, "Stake", stop)
+            station.run(path)
+        return stopped.value.args[0]
+
+    return start
+
+
+def test_the_crews_word_counts_once_and_no_copy_of_the_card_repeats_it(path, boot, tmp_path, monkeypatch):
+    data, image = tmp_path / "data", tmp_path / "image"
+    assert icestake(path, "--planted").exit_code == 0
+    shutil.copytree(data, image)
+    assert [boot(9e5), boot(9e5)] == [0, RUSH_S]
+    assert "too late" in icestake(path, "--planted").output
+    shutil.rmtree(data)
+    assert boot(0.0) == RUSH_S
+    shutil.rmtree(data)
+    image.rename(data)
+    monkeypatch.setattr(planting, "BOOT_ID", path)
+    assert boot(9e5) == RUSH_S
+
+
+@pytest.mark.parametrize(("clock_s", "budget_s"), [(-3700.0, 0), (-3500.0, RUSH_S)])
+def test_an_hour_of_waiting_for_the_start_is_as_good(boot, clock_s, budget_s):
+    assert boot(clock_s) == budget_s
+
+
+def test_a_file_without_the_key_neither_takes_a_head_start_nor_repays_one(path, boot):
+    path.write_text(SAFE + CONFIG)
+    assert "head_start = true" in icestake(path, "--planted").output
+    assert boot(-3700.0) == WINDOW_S
+
+
+def test_a_blank_card_sends_only_adverts_until_it_hears_one(path, cable, monkeypatch):
+    path.write_text(f'office_key = "{64 * "a"}"\n{SAFE}{CONFIG}'.replace('"radio"', f'"{cable.path}"'))
+    script, key, sent = Script(monkeypatch, 9e5), bytes.fromhex(64 * "a"), []
+    neighbour = Trickle(7, key, NONE, 60.0, random.Random(1))
+    monkeypatch.setattr(station, "Clock", lambda *_: script)
+
+    def publish(report):
+        frames = [bytes.fromhex(line[1]) for line in cable.read() if line[0] == "SEND"]
+        sent.append([neighbour.hear(each, script.t_s) for each in frames])
+        assert report["settings"]["is_asking"] == (len(sent) <= 31) and not report["is_time_proven"]
+        for advert in neighbour.speak(script.t_s, script.now_s(), lambda _: True) if len(sent) == 30 else ():
+            cable.write(pack("HEARD", 0, advert.hex()))
+        if len(sent) == 45:
+            raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt):
+        station.run(path, publish=publish)
+    before, after = ([is_advert for wake in wakes for is_advert in wake] for wakes in (sent[:30], sent[30:]))
+    assert before and all(before) and not all(after)
