@@ -100,7 +100,7 @@ class Stake:
         self.alarms.is_deaf = self._stride.rounds > DEAF_ROUNDS
         if self.timetable:
             self.timetable.begin(clock.timer_s, clock.rounds)
-        if move := self.life.displacement.move():
+        if move := self.life.displacement.move(self.anchors.station.leapt_s):
             self._begin_again(move, "its ranges have jumped as if it was moved, so it seeks its place anew")
         is_awake = self.life.hear(heard, bool(fixes))
         self._transmitter.pay_for_answers()

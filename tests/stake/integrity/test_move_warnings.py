@@ -13,7 +13,7 @@ def lives(net: Net) -> set:
 def begin_again_and_warn(net: Net, name: str) -> None:
     monitor = net.stakes[name].life.displacement
     monitor._open_vote(net.rounds * ROUND_S)
-    monitor.move = lambda: monitor._verdict(WARNING_HOPS)
+    monitor.move = lambda _: monitor._verdict(WARNING_HOPS)
 
 
 def test_a_mistaken_stake_restarts_none_of_its_neighbours():
@@ -64,10 +64,10 @@ def test_peers_that_claim_wrong_places_in_new_lives_restart_no_stake_whose_range
     neighbours, life = net.stakes["3,3"].neighbours, net.stakes["3,3"].life
     move = life.displacement.move
 
-    def misled():
+    def misled(leapt_s):
         for name in liars:
             neighbours.clouds[neighbours.peers[address(name)].slot, 0, 0] = 500 + 500j
-        return move()
+        return move(leapt_s)
 
     life.displacement.move = misled
     assert net.run(30).stakes["3,3"].life is life and not moved_alarms(net)

@@ -108,6 +108,12 @@ class Station:
         return self.speedometer.alarm and not self.verdict.excluded
 
     @property
+    def leapt_s(self) -> float:
+        """The time of the last fix before a jump that later fixes have borne out."""
+        former = self._screen.former
+        return former.fixed_s if former and former.fixes >= CONFIRMED else -math.inf
+
+    @property
     def frozen_at(self) -> complex | None:
         return self._screen.frozen_at
 

@@ -4,7 +4,7 @@ After a restart a stored link carries no position until a fresh result has check
 ice could have caused are put to a vote of the links. A neighbour's move breaks a few of them, and a broken radio all
 by or to the same length. If it is this stake that has moved, it begins a new life without its old ranges.
 
-Only links vote, by changing or by ending. What peers say can close the stake's ground, but can never restart it.
+Only its own links and fixes can restart a stake. What peers say can do no more than close its ground.
 """
 
 import math
@@ -36,6 +36,7 @@ MENDED = 0.25  # of an old range's misfit in the mesh: a new one with less is no
 TREND_DEVIATIONS = 3  # of a trend that has been carried for days. Results that agree with it do not sharpen it
 DEVIATIONS = 4  # of each end's belief, by which a place may be off
 SLIGHT = 2.2  # times the change that breaks a link, or about a usual semi-axis: regions hold so much
+LEAP_ROUNDS = 60  # a fix that leapt so lately, beside a group that was moved, shows that the stake went with it
 STRANGER_MISS = 0.12  # of the radio's range: few NLOS paths put a new peer this far from where it says it is
 
 
@@ -48,8 +49,7 @@ class Move(NamedTuple):
 class _Meeting(NamedTuple):
     home: complex  # where the mesh had this stake then
     width_m: float
-    is_new: bool = False  # the two had no link ...
-    was_placed: bool = False  # ... or they had, and the peer's former life had a place
+    was_placed: bool = False  # the two had a link, and the peer's former life had a place
 
 
 class DisplacementMonitor:
@@ -84,7 +84,8 @@ class DisplacementMonitor:
         self._strangers: dict[Peer, _Meeting] = {}  # peers that have yet to say where they are
         self._acquaintances: set[Peer] = set()  # those with a say in it
         self._misplaced: set[Peer] = set()  # new peers whose beliefs are not heard until they begin a new life
-        self._intruders: set[Peer] = set()  # those of them with which it had no link before
+        self._met: dict[Peer, bool] = {}  # the open vote's strangers, settled or not, and whether each link is new
+        self._group_s = -math.inf  # when it last heard that a group was moved
         self._opened_s, self._opened, self._broke, self._doubted = 0.0, 0, 0, math.inf
         self._former_m: dict[Peer, float] = {}  # these links' ranges before they all jumped alike ...
         self._jumped_s, self._jumped_m = -math.inf, 0.0  # ... at this time, and by so much
@@ -130,7 +131,8 @@ class DisplacementMonitor:
         if self._home and peer not in self._strangers and (self._choice.held or self._is_deserted()):
             self._open_vote(now_s)
             was_placed = bool(self._neighbours.table[peer.slot, MODES] == 1 and peer.link)
-            self._strangers[peer] = self._home._replace(is_new=peer.link is None, was_placed=was_placed)
+            self._strangers[peer] = self._home._replace(was_placed=was_placed)
+            self._met.setdefault(peer, peer.link is None)
 
     def _note_home(self) -> None:
         if (place := self._mesh_place) is not None:
@@ -158,7 +160,9 @@ class DisplacementMonitor:
 
     def hear_warning(self, peer: Peer, body: bytes) -> None:
         """Inside a group that was moved whole, no link breaks. Only its rim can tell the stakes there."""
-        self._frame.doubt_silence(any(body[1:2]))
+        self._frame.doubt_silence(of_a_group := any(body[1:2]))
+        if of_a_group:
+            self._group_s = self._neighbours.heard_s
         self._frame.note_move()
         known_s = self._neighbours.heard_s - OPEN_ROUNDS * self._model.round_s  # a newcomer speaks of another place
         is_old = peer.link is not None and peer.link.since_s < known_s and self._neighbours.round > OPEN_ROUNDS
@@ -229,8 +233,13 @@ class DisplacementMonitor:
         if peer not in self._broken_m:
             self._broken_m[peer], self._broke, self._unchecked = (range_m, change_m), self._neighbours.round, True
 
-    def move(self) -> Move | None:
-        """Whether the stake has been moved. Call it at the start of a wake."""
+    def move(self, leapt_s: float) -> Move | None:
+        """Whether the stake has been moved. Call it at the start of a wake, with the time at which its fixes leapt."""
+        since_s = self._neighbours.heard_s - LEAP_ROUNDS * self._model.round_s
+        if min(leapt_s, self._group_s) > since_s:
+            self._open_vote(self._neighbours.heard_s)
+            self._opened_s = min(self._opened_s, leapt_s + self._model.sheet.gps.interval_s)
+            return self._verdict(WARNING_HOPS)
         if self._era != self._choice.era:
             self._era, self._strangers, self._misplaced, self._seat = self._choice.era, {}, set(), None
             self._home = None
@@ -344,7 +353,7 @@ class DisplacementMonitor:
             self._seat = self._mesh_place
             self._sound.clear()
             self._excused.clear()
-            self._intruders.clear()
+            self._met.clear()
             self._returned.clear()
             self._acquaintances = {peer for peer in self._neighbours.present(now_s) if peer.link}
 
@@ -365,7 +374,7 @@ class DisplacementMonitor:
     def _meet_strangers(self) -> None:
         """A peer whose new place fits the link excuses its breaking. One whose place misfits is not listened to."""
         neighbours, radio_m = self._neighbours, self._model.range_m
-        for peer, (home, width_m, is_new, was_placed) in list(self._strangers.items()):
+        for peer, (home, width_m, was_placed) in list(self._strangers.items()):
             row = neighbours.table[peer.slot]
             if row[MODES] == 1 and row[RANGE] and row[WIDTH] < STRANGER_MISS * radio_m:
                 del self._strangers[peer]
@@ -374,9 +383,7 @@ class DisplacementMonitor:
                     self._excused.add(peer)
                 elif not was_placed:
                     self._misplaced.add(peer)
-                    if is_new:
-                        self._intruders.add(peer)
-                        self._unchecked = True
+                    self._unchecked |= self._met[peer]
 
     def _count_votes(self) -> Move | None:
         """Broken links decide, or silence: of most old peers if a link is broken, or else of all of them.
@@ -386,7 +393,7 @@ class DisplacementMonitor:
         neighbours, broken = self._neighbours, self._broken_m
         silent = sum(map(self._is_silent, self._acquaintances - broken.keys()))
         holding = len(self._acquaintances) - silent - len(broken)
-        changed = len(broken) + min(len(self._intruders & self._misplaced - broken.keys()), silent)
+        changed = len(broken) + min(sum(self._met[peer] for peer in self._misplaced - broken.keys()), silent)
         if changed >= FOOTHOLDS or changed > max(holding, 1):
             if len(broken) == changed and self._blames_radio(holding):
                 return None
@@ -398,10 +405,11 @@ class DisplacementMonitor:
                 return self._at_rim()
         self._doubted = min(self._doubted, neighbours.round)
         if changed + silent > holding:
-            accusers = broken.keys() - self._strangers.keys() - self._excused  # a new life may be of a moved stake
+            old = max(neighbours.round - OPEN_ROUNDS, SILENT_ROUNDS)  # a new life may be of a moved stake
+            accusers = [peer for peer in broken if peer.met <= old and peer not in self._met]
             is_sure = len(accusers) >= max(FOOTHOLDS, holding + silent + 1)  # silent ones may hold
             hops = WARNING_HOPS * (len(self._sound - broken.keys()) >= COMPANIONS and not self._is_slight(silent))
-            least_m = median([abs(change_m) for _, change_m in broken.values()] or [0.0])
+            least_m = median([abs(broken[peer][1]) for peer in accusers] or [0.0])
             return self._verdict(hops, is_sure, least_m)
         is_due = 3 * changed >= holding and neighbours.round >= self._doubted + FRESH_ROUNDS
         return self._verdict(WARNING_HOPS) if is_due and not self._is_slight(silent) else self._at_rim()
