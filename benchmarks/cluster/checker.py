@@ -4,11 +4,9 @@ from collections.abc import Iterator, Sequence
 
 from benchmarks.cluster.machine import Machine
 from icestake.engines.host.addresses import group
-from icestake.engines.host.idempotency.homes import copysets_of
+from icestake.engines.host.idempotency.homes import Machines, homes
 from icestake.stake.ports import Reading
 from icestake.storage.ack_log import Ack
-
-_MENDING_S = 5.0  # after so long in good health, a loss is over
 
 
 class BrokenPromiseError(AssertionError):
@@ -22,13 +20,12 @@ class Checker:
         self.granted: dict[str, float] = {}
         self.is_calm = False  # no host has been cut off from the others for a while
         self._machines = machines
-        self._lost_racks: set[str] = set()  # in which votes have gone, in the loss at hand
-        self._ailing_s = 0.0  # when a member last lacked votes, was down, or may have been cut off
+        self._layouts: list[Machines] = []  # under which keys may have been granted since every member last knew all
 
     def release(self, machine: Machine, acks: Sequence[Ack]) -> None:
         for reading in (ack.reading for ack in acks if ack.reading not in self.released):
             holders = [each for each in self._machines if reading in each.disk.ever_held]
-            if len({each.address.name for each in holders}) < 2 or (self.is_calm and not _is_spread(holders)):
+            if len({each.address.rack for each in holders}) < 2 or (self.is_calm and not _is_spread(holders)):
                 raise BrokenPromiseError(f"{machine} acknowledged {reading}, which only {holders} had synced")
             self.released[reading] = None
 
@@ -36,26 +33,22 @@ class Checker:
         if self.granted.setdefault(key, range_m) != range_m:
             raise BrokenPromiseError(f"{machine} granted the key {key!r} to a second reading")
 
-    def watch_losses(self, members: Sequence[Machine], now_s: float, is_cut: bool) -> None:
-        racks = {each.address.rack for each in members if each.disk.may_lack_votes}
-        self._lost_racks |= racks
-        if racks or is_cut or not all(each.host and each.resumes_s <= now_s for each in members):
-            self._ailing_s = now_s
-        elif now_s - self._ailing_s >= _MENDING_S:
-            self._lost_racks.clear()
+    def watch_layouts(self, members: Sequence[Machine]) -> None:
+        networks = {each.network.members.digest: each.network for each in members if each.host}
+        if len(networks) == 1 and all(each.host and each.host.keys.is_caught_up for each in members):
+            self._layouts.clear()
+        layouts = (group(network.hosts, network.retired) for network in networks.values())
+        self._layouts += [each for each in layouts if each not in self._layouts]
 
     def allow_unblocking(self, blocked: Machine, members: Sequence[Machine]) -> None:
-        """A host may need the operator only if it and most other homes of some key have really lost votes.
-
-        Never for a loss within one of several racks.
-        """
-        if len(self._lost_racks) == 1 < len({each.address.rack for each in members}):
-            raise BrokenPromiseError(f"{blocked} waits for `unblock`, though the loss is within {self._lost_racks}")
-        lost = {each.index for each in members if each.disk.may_lack_votes}
-        copysets = copysets_of(group(blocked.network.hosts, blocked.network.retired), blocked.index)
-        shares = (sum(not lost.isdisjoint(hosts) for hosts in each) / len(each) for each in copysets)
-        if blocked.index not in lost or max(shares) <= 0.5:
-            raise BrokenPromiseError(f"{blocked} waits for `unblock`, though only hosts {lost} have lost votes")
+        """A host may need the operator only if most homes of some key have really lost votes, or were retired."""
+        whole = {each.index for each in members if not each.disk.may_lack_votes} - blocked.network.retired
+        for machines in self._layouts:
+            ailing = {host for hosts in machines if not whole.issuperset(hosts) for host in hosts}
+            for seats in (homes(machines, first.to_bytes(2)) for first in range(len(machines))):
+                if 2 * len(ailing.intersection(seats)) > len(seats):
+                    return
+        raise BrokenPromiseError(f"{blocked} waits for `unblock`, though hosts {whole} have their votes")
 
     def unmet(self, members: Sequence[Machine]) -> Iterator[str]:
         """What has yet to be made up. Every member must be running."""

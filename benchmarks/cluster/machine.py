@@ -90,9 +90,8 @@ class Host:
         keepers = self.mirror.keepers() if machine.has_run else ()
         self.catch_up = CatchUp(network, keepers, self.mirror.owes, platform.clock)
         self.majority, places = Majority(network), Places(disk.folder, None, disk.memory)
-        self.keys = Keys(
-            network, places, not machine.has_run, platform.clock, self.majority.is_held, self.mirror.has_spread
-        )
+        self.mirror.is_in_touch = self.majority.is_held
+        self.keys = Keys(network, places, not machine.has_run, platform.clock, self.majority.is_held)
         self._note_winners(disk)
         self._remember(self.mirror.logged())
         self.mirror.on_copy = self._remember

@@ -67,7 +67,7 @@ class Simulation:
             machine.work()
             if machine.is_fenced and machine in self.members:
                 raise BrokenPromiseError(f"{machine} is a member, and was fenced")
-        self.checker.watch_losses(self.members, self.wire.now_s, bool(self.wire.cuts))
+        self.checker.watch_layouts(self.members)
         self._unblock()
         if self.has_clients:
             self._call()

@@ -9,7 +9,6 @@ import pytest
 from benchmarks.cluster.checker import BrokenPromiseError
 from benchmarks.cluster.run import simulate, simulation
 from benchmarks.cluster.wire import Cut
-from icestake.engines.host.idempotency.catch_up import Recall
 from icestake.engines.host.idempotency.quorum import Keys
 from icestake.engines.host.replication.placement import Keepers, far_first
 from icestake.engines.host.replication.replica import Mirror
@@ -23,14 +22,9 @@ from icestake.storage.retirements import replaced_in_company
 @pytest.mark.parametrize(("hosts", "storms"), [(3, 4), (4, 4), (5, 4), (7, 4), (12, 4), (50, 1)])
 @pytest.mark.parametrize("seed", [1, 2])
 def test_hosts_keep_their_promises_through_storms_of_faults(seed, hosts, storms):
-    """Faults are drawn at random. If they are no more than the hosts, a history with one more storm is judged too."""
-    outcomes = [simulate(seed, hosts, storms)]
-    if outcomes[0].faults.total() <= hosts:
-        outcomes.append(simulate(seed, hosts, storms + 1))
-    for outcome in outcomes:
-        assert not outcome.broken
-        assert outcome.readings > 50 and outcome.keys > 10
-    assert outcomes[-1].faults.total() > hosts
+    outcome = simulate(seed, hosts, storms)
+    assert not outcome.broken
+    assert outcome.faults.total() > hosts and outcome.readings > 50 and outcome.keys > 10
 
 
 def test_a_seed_replays_its_history():
@@ -57,7 +51,10 @@ def test_the_simulation_finds_a_planted_bug(monkeypatch, part, name, bug, sympto
 
 def finish(world, verb, hosts, asked=0, are_off=False):
     def unmet():
-        outcome = getattr(world.machines[asked].running().membership, verb)(call, hosts, are_off)
+        try:
+            outcome = getattr(world.machines[asked].running().membership, verb)(call, hosts, are_off)
+        except LaterError as error:  # the simulation's operator will run `unblock`
+            outcome = {"waiting": str(error)}
         return iter(outcome.keys() & {"waiting"})
 
     call = world.draw.getrandbits(60)
@@ -190,7 +187,7 @@ def test_the_first_of_200_hosts_to_start_does_not_call_all_the_others():
         assert 0 < world.wire.sent < 200
 
 
-def test_in_a_partition_the_silent_sides_logs_stay_among_a_few_hosts_and_both_sides_acknowledge():
+def test_in_a_partition_the_silent_sides_logs_stay_among_a_few_hosts_and_the_larger_side_acknowledges():
     """The likely keepers of a run of adjacent lines are all across the cut."""
     with simulation(1, 80) as world:
         world.has_clients = False
@@ -201,10 +198,13 @@ def test_in_a_partition_the_silent_sides_logs_stay_among_a_few_hosts_and_both_si
             for machine in world.members:
                 machine.running().acknowledge(Reading(machine.index, 0, world.wire.now_s, 1.0))
         world.run(14)
-        assert len(world.checker.released) == 160
+        assert len(world.checker.released) == 160 - len(apart)
         for machine in apart:
             owners = {owner for owner, _ in machine.host.mirror._logs if owner >= len(apart)}
             assert all(machine.index in far_first(80, owner)[:12] for owner in owners)
+        world.wire.cuts = []
+        world.run(10)
+        assert len(world.checker.released) == 160
 
 
 def test_a_host_that_keeps_stalling_seeks_no_new_keepers_until_it_runs_smoothly():
@@ -242,11 +242,12 @@ def test_a_keeper_that_is_slow_to_take_one_log_is_not_offered_every_other():
 def test_stalling_hosts_learn_the_keys_after_a_reboot_of_all_without_asking_everyone_over_and_over(monkeypatch):
     """A first packet meets a look-up at each end, and an unknown life. A pass over all the hosts takes ten turns."""
     look_ups, look_up, turn_s = [], Network._look_up, 2.0
-    monkeypatch.setattr(Network, "_look_up", lambda *asked: look_ups.append(asked))
     with simulation(1, 160) as world:
         world.has_clients, world.wire.loss = False, 0.0
         for machine in world.machines:
-            machine.has_run = True
+            machine.work()
+            machine.kill(0, has_power=False)
+        monkeypatch.setattr(Network, "_look_up", lambda *asked: look_ups.append(asked))
         for _ in range(20):
             world.tick()
             while look_ups:
@@ -292,17 +293,65 @@ def test_a_crowd_of_calls_to_retire_a_host_do_not_restart_each_other():
 
 
 @pytest.mark.parametrize("is_loss_never_over", [False, True])
-def test_racks_that_are_lost_one_after_another_need_no_operator_or_the_checker_says_so(monkeypatch, is_loss_never_over):
+def test_machines_that_are_lost_in_turn_need_no_operator_or_the_checker_says_so(monkeypatch, is_loss_never_over):
     if is_loss_never_over:
-        monkeypatch.setattr(Recall, "is_loss_open", property(lambda recall: recall.has_lost_disk))
-    verdict = pytest.raises(BrokenPromiseError, match="the loss is within") if is_loss_never_over else nullcontext()
+        monkeypatch.setattr(Keys, "_has_learnt", lambda *_: False)
+    verdict = pytest.raises(BrokenPromiseError, match="have their votes") if is_loss_never_over else nullcontext()
     with simulation(2, 7) as world, verdict:
         world.run(3)
-        for rack in ("rack2", "rack0"):
+        for first in (2, 0, 4):
             world.settle()
-            for machine in (each for each in world.members if each.address.rack == rack):
+            for machine in world.members[first : first + 2]:
                 machine.kill(1.0, has_power=False)
                 machine.disk.wipe()
-            world.run(10)
+            world.run(30)
         world.settle()
         assert not any("unblock" in event for event in world.history)
+
+
+def test_retire_asks_for_unblock_if_it_takes_most_of_a_keys_homes():
+    with simulation(1, 7) as world:
+        world.has_clients = False
+        world.run(3)
+        for machine in world.members[4:]:
+            machine.kill(math.inf)
+        del world.members[4:]
+        membership = world.members[0].running().membership
+        with pytest.raises(LaterError, match="icestake unblock"):
+            world.run_until(lambda: iter(membership.retire(7, [4, 5, 6], False).keys() & {"waiting"}))
+        world.run_until(lambda: iter(membership.unblock(8).keys() & {"waiting"}))
+        world.run_until(lambda: iter(membership.retire(7, [4, 5, 6], False).keys() & {"waiting"}))
+        world.settle()
+        assert len(world.checker.granted) == 4
+
+
+@pytest.mark.parametrize("key", ["", "granted before the cut"])
+@pytest.mark.parametrize("apart", [(0, 1, 2), (1, 2), (0, 1, 2, 3, 5)])
+def test_hosts_that_are_cut_off_together_acknowledge_nothing_that_they_alone_hold(apart, key):
+    with simulation(1, 12) as world:
+        world.has_clients, released, cut = False, [], Cut({world.members[each].address[:2] for each in apart}, math.inf)
+        for cuts in ([], [cut], []):
+            world.run(3)
+            world.wire.cuts = cuts
+            world.members[1].running().acknowledge(Reading(1, 0, world.wire.now_s, 1.0, key))
+            world.run(30)
+            released.append(len(world.checker.released))
+    assert released == [1, 1, 3]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_host_that_has_word_of_most_machines_has_been_noted_by_a_chain_that_leaves_any_minority(seed):
+    with simulation(seed, 40) as world:
+        world.has_clients, noted = False, set()
+        for machine in world.members:
+            machine.work()
+            machine.host.majority.on_newcomer = lambda host, by=machine.index: noted.add((host, by))
+        world.run_until(lambda: iter(() if world.members[0].host.majority.is_held() else ["no word"]))
+        reached = {0}
+        while more := {by for host, by in noted if host in reached} - reached:
+            reached |= more
+        assert len(reached) >= 20
+        world.run(5)
+        noted.clear()
+        world.run(5)
+        assert not noted

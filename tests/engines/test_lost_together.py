@@ -14,6 +14,7 @@ from icestake.record.gathering import gather
 from icestake.record.machines import reports_in
 from icestake.record.run import open_run
 from icestake.storage.holdings import read_holdings
+from icestake.storage.lives import LAUNCH_GRACE_S
 from tests.engines.host.cut_off import CUT, MODULE, RACK
 from tests.engines.host.support import LOOPBACK, PATIENCE_S, Fleet, acks, answer, eventually, fleet, frozen, line
 from tests.engines.test_retire import FOREVER_S, SPEEDUP
@@ -59,13 +60,15 @@ def test_no_submission_is_confirmed_while_the_other_rack_stalls(tmp_path):
         client.submit(hosts.runs[0], "s0", "s1", 40.0, "before", 120)
         hosts.hosts[2].process.send_signal(signal.SIGSTOP)
 
-        def is_acknowledged_unconfirmed():
-            was_acknowledged = "tape" in keys(hosts.runs[0])
-            with pytest.raises(LaterError):
+        def is_stored_unconfirmed():
+            with pytest.raises(LaterError) as refusal:
                 client.submit(hosts.runs[0], "s0", "s1", 40.5, "tape", 3)
-            return was_acknowledged
+            return "both stakes have stored it" in str(refusal.value)
 
-        eventually(is_acknowledged_unconfirmed)
+        eventually(is_stored_unconfirmed)
+        with pytest.raises(LaterError):
+            client.submit(hosts.runs[0], "s0", "s1", 40.5, "tape", 12)  # a silent host is given up after 10 s
+        assert "tape" not in keys(hosts.runs[0])
         hosts.hosts[2].process.send_signal(signal.SIGCONT)
         client.submit(hosts.runs[0], "s0", "s1", 40.5, "tape", 120)
     assert "tape" in listed(gather(hosts.runs[2:]))
@@ -88,7 +91,11 @@ def test_neither_a_backup_nor_an_empty_machine_passes_for_a_rack_that_was_lost_b
         assert not gather(hosts.runs).doubts
         (tmp_path / "cut").touch()
         cut_s = hosts.now_s()
-        eventually(lambda: any(row["stake"] == "s9" and row["first_s"] > cut_s + 60 for row in acks(*rack)))
+        eventually(
+            lambda: any(
+                each["acks_held_back"] and each["last_s"] > cut_s + 15 * SPEEDUP for each in reports_in(rack[1])
+            )
+        )
         for index in RACK:
             hosts.hosts[index].kill()
         lost = [run.rename(f"{run} lost") for run in rack]
@@ -102,7 +109,7 @@ def test_neither_a_backup_nor_an_empty_machine_passes_for_a_rack_that_was_lost_b
             answer(hosts.runs[index], f"s{2 * index}")
         hosts.stop()
     found = gather(hosts.runs)
-    assert keys(*lost) - listed(found) and "hosts 3, 4 fell silent together" in found.doubts[0]
+    assert keys(*lost) <= listed(found) and "hosts 3, 4 fell silent together" in found.doubts[0]
     found = gather(hosts.runs + lost)
     assert keys(*lost) <= listed(found) and not found.doubts
 
@@ -250,3 +257,31 @@ def test_two_empty_hosts_do_not_vouch_for_each_other_while_their_other_keeper_is
         assert reports_in(hosts.runs[0])[0]["lacks_readings"]
         hosts.start(2)
         eventually(lambda: not reports_in(hosts.runs[0])[0]["lacks_readings"])
+
+
+def test_hosts_that_are_all_launched_just_after_the_start_need_no_operator(tmp_path):
+    with ExitStack() as stack:
+        hosts = Fleet(stack, tmp_path, write(tmp_path / "s", line(6), duration_s=FOREVER_S), 3, SPEEDUP, lead_s=0)
+        for index in range(3):
+            hosts.start(index)
+        confirm_on_each(hosts, "first", range(3))
+        assert hosts.now_s() >= LAUNCH_GRACE_S * SPEEDUP
+    found = gather(hosts.runs)  # they were killed
+    assert {"first 0", "first 1", "first 2"} <= listed(found) and not found.doubts
+
+
+def test_most_machines_that_ran_and_were_lost_before_the_rest_were_launched_are_missed(tmp_path):
+    with ExitStack() as stack:
+        hosts = Fleet(stack, tmp_path, write(tmp_path / "s", line(6), duration_s=FOREVER_S), 3, SPEEDUP)
+        for index in (0, 1):
+            hosts.start(index)
+        confirm_on_each(hosts, "lost", [0])
+        start_empty(hosts, 0, 1)
+        hosts.start(2)
+        eventually(lambda: "icestake unblock" in hosts.hosts[0].output)
+        with pytest.raises(LaterError):
+            client.submit(hosts.runs[0], "s0", "s1", 41.0, "lost 0", 3)
+        unblock(hosts)
+        confirm_on_each(hosts, "last", range(3))
+        hosts.stop()
+    assert "hosts 0, 1, 2 fell silent together" in "".join(gather(hosts.runs).doubts)

@@ -58,6 +58,9 @@ def test_five_hosts_lose_three_in_turn_and_the_first_is_fenced_when_it_returns(t
         shutil.rmtree(hosts.data[1])
         hosts.start(1)
         answer(hosts.runs[1], "s2")
+        code, said = retire(run, 2)
+        assert code == 75 and "icestake unblock" in said  # 1 and 2 may have had the only record of a key
+        client.unblock(run)
         assert retire(run, 2)[0] == 0
         client.submit(run, "s2", "s3", 40.0, "new", 120)
         for index in range(5):
@@ -77,6 +80,10 @@ def test_readings_does_not_miss_the_folders_of_hosts_that_were_retired_one_at_a_
         for asked, wave in ((0, [5]), (1, [4]), (0, [2, 3])):
             for index in wave:
                 hosts.hosts[index].kill()
+            if len(wave) > 1:  # two of four are most homes of some keys
+                code, said = retire(hosts.runs[asked], *wave)
+                assert code == 75 and "icestake unblock" in said
+                client.unblock(hosts.runs[asked])
             assert retire(hosts.runs[asked], *wave)[0] == 0
         hosts.stop()
     found = gather(hosts.runs[:4])

@@ -7,11 +7,17 @@ import pytest
 from click.testing import CliRunner
 
 from icestake.cli import main
+from icestake.storage.holdings import read_holdings
 from tests.engines.host.cut_off import CUT, MODULE, RACK
 from tests.engines.host.support import Fleet, acks, answer, eventually, line
 from tests.engines.test_replace import replace, start_elsewhere
 from tests.engines.test_retire import FOREVER_S, SPEEDUP
 from tests.world.support import write
+
+
+def logged(runs):
+    """What their stakes have stored at both ends, whether or not their hosts could acknowledge it."""
+    return read_holdings(runs, [f"s{number}" for number in range(10)], []).logged.to_pylist()
 
 
 @pytest.fixture(scope="module")
@@ -38,10 +44,11 @@ def folders(tmp_path_factory):
         new, replaced_s = [hosts.runs[index] for index in RACK], hosts.now_s()
 
         def ranged(runs):
-            return {(row["a"], row["b"], row["last_s"] // 60) for row in acks(*runs) if row["last_s"] > replaced_s}
+            return {(row["a"], row["b"], row["last_s"] // 60) for row in logged(runs) if row["last_s"] > replaced_s}
 
         eventually(lambda: len(ranged(ousted) & ranged(new)) >= 8)
         hosts.stop()
+    assert all(row["last_s"] < replaced_s for row in acks(*ousted))
     return hosts.runs, ousted
 
 
@@ -68,7 +75,8 @@ def test_no_reading_is_missing_with_the_ousted_hosts_folders(folders, tmp_path):
 def test_readings_exits_1_without_the_ousted_hosts_folders(folders, tmp_path):
     present, ousted = folders
     result, listed = readings(present, tmp_path / "present.csv")
-    assert acknowledged(ousted) - listed
+    assert acknowledged(ousted) <= listed
+    assert {(row["reading"], row["range_m"]) for row in logged(ousted)} - listed
     assert result.exit_code == 1 and "the replaced machines of hosts 3, 4" in result.output
 
 

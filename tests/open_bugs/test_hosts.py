@@ -7,12 +7,9 @@ from itertools import combinations
 
 import pytest
 
-from benchmarks.cluster.run import simulation
-from benchmarks.cluster.wire import Cut
 from icestake.engines.host import client
 from icestake.errors import noted_in
 from icestake.record.whole import open_record
-from icestake.stake.ports import Reading
 from tests.engines.host.idempotency.test_quorum import World
 from tests.engines.host.support import Fleet, acks, answer, estimates, eventually, fleet, line
 from tests.engines.host.test_batteries import energy
@@ -32,20 +29,6 @@ def test_some_new_keys_are_granted_after_a_power_cut_that_one_host_of_twelve_doe
     told = [world.claim(f"after {number}", (0, "next")) for number in range(8)]
     expect_failure(request, "each home waits for word from every host")
     assert [True] in told
-
-
-def test_hosts_that_are_cut_off_together_acknowledge_nothing_that_they_alone_hold(request):
-    with simulation(1, 12) as world:
-        world.has_clients, released = False, []
-        for cuts in ([], [Cut({each.address[:2] for each in world.members[:3]}, math.inf)]):
-            world.run(3)
-            world.wire.cuts = cuts
-            world.members[0].running().acknowledge(Reading(0, 0, world.wire.now_s, 1.0))
-            world.run(30)
-            released.append(len(world.checker.released))
-    assert released[0] == 1
-    expect_failure(request, "ranging carries on through a cut, so losing those hosts takes acknowledged readings")
-    assert released[1] == 1
 
 
 @pytest.mark.parametrize("table", ["faults", "estimates"])

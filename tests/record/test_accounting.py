@@ -1,6 +1,7 @@
 """Whether `readings` can tell, from four hosts' folders, that no acknowledged reading is missing."""
 
 import json
+import os
 import shutil
 from itertools import product
 
@@ -14,11 +15,11 @@ from icestake.storage.ack_log import Ack, Sign, encode, log_files, name_of, sign
 from icestake.storage.holdings import dump_disks
 from icestake.storage.lives import Evidence, LoggedLife, Trace, lost_together
 from icestake.storage.releases import Releases, save_releases
+from icestake.storage.seal import sealed
 from icestake.storage.sqlite import SqliteDisk, disk_path
 from icestake.world.run_folder import start_run
 from tests.engines.host.support import line
 from tests.engines.test_lost_together import keys, listed
-from tests.open_bugs.marks import expect_failure
 from tests.world.support import make
 
 ALL, RACK, OTHERS = range(4), (0, 1), (2, 3)
@@ -31,6 +32,7 @@ class Hosts:
     def __init__(self, scenario, folder):
         self._scenario, self._runs = scenario, [folder / f"run{host}" for host in ALL]
         self._lives, self._now_s, self._acknowledged = {}, 0, {}
+        self._seals, self._killed = {}, []
 
     def run(self, *groups):
         self._now_s += 60
@@ -53,6 +55,7 @@ class Hosts:
     def end(self, group, is_clean):
         for host in group if is_clean else ():
             self._log(host, sign(Sign.ENDED, self._now_s))
+            self._seals[host].__exit__(None, None, None)
         self._copy(group)
         self._lives = {host: life for host, life in self._lives.items() if host not in group}
 
@@ -69,8 +72,9 @@ class Hosts:
 
     def _start(self, host):
         start_run(self._scenario, self._runs[host], {"engine": "processes", "hosts": 4, "host": host}, rejoin=True)
-        for folder in (self._runs[host] / "hosts", self._logs(host)):
-            folder.mkdir(parents=True, exist_ok=True)
+        self._seals[host] = sealed((self._runs[host] / "hosts", self._logs(host)))
+        self._seals[host].__enter__()
+        self._killed.append(self._seals[host])  # a seal that is dropped would be removed
         own = [(name_of(path)[1], path.stat().st_size) for path in self._logs(host).glob(f"{host}-*")]
         self._lives[host] = self._now_s
         self._log(host, sign(Sign.FOLLOWS, self._now_s, *max(own, default=(0, 0))))
@@ -162,7 +166,7 @@ def test_a_host_that_has_only_begun_to_restart_is_no_second_loss(hosts, tmp_path
 
 
 @pytest.mark.parametrize("were_heard_since", [True, False])
-def test_backups_do_not_hide_what_a_host_and_its_keeper_acknowledged_after_them(hosts, request, were_heard_since):
+def test_backups_do_not_hide_what_a_host_and_its_keeper_acknowledged_after_them(hosts, were_heard_since):
     backups = [hosts.back_up(host) for host in RACK]
     if were_heard_since:
         hosts.run(ALL)
@@ -171,10 +175,59 @@ def test_backups_do_not_hide_what_a_host_and_its_keeper_acknowledged_after_them(
     for host in RACK:
         hosts.lose(host, "both")
     assert hosts.verdict() == "doubted"
-    verdict = hosts.verdict(*backups)
-    if not were_heard_since:
-        expect_failure(request, "a backup from after a host's last sign of life passes for its folder")
-    assert verdict == "doubted"
+    assert hosts.verdict(*backups) == "doubted"
+
+
+@pytest.mark.parametrize("how", ["whole", "without the logs", "in place"])
+def test_nor_do_backups_that_are_put_back(hosts, tmp_path, how):
+    """In place, only the files that have changed are copied, with their times."""
+    backups = [hosts.back_up(host) for host in RACK]
+    hosts.acknowledge_between_reports(*RACK)
+    hosts.end(ALL, is_clean=False)
+    assert hosts.verdict() == "whole"
+    for host, backup in zip(RACK, backups, strict=True):
+        run = tmp_path / f"run{host}"
+        if how == "in place":
+            for log in log_files(backup / "disks" / "mirror"):
+                os.utime(shutil.copy(log, run / "disks" / "mirror"), (0, 0))
+        else:
+            shutil.rmtree(run)
+            shutil.copytree(backup, run, ignore=shutil.ignore_patterns("mirror") if how != "whole" else None)
+    if how == "in place":
+        hosts.lose(0, "record")
+    assert hosts.verdict() == "doubted"
+
+
+def test_the_folders_of_hosts_that_have_stopped_may_be_copied(hosts):
+    hosts.end(ALL, is_clean=True)
+    backups = [hosts.back_up(host) for host in ALL]
+    for host in ALL:
+        hosts.lose(host, "both")
+    assert hosts.verdict(*backups) == "whole"
+
+
+@pytest.mark.parametrize(
+    ("first_s", "doubted"),
+    [
+        ([9, 9, 9, 9, 9], []),
+        ([0, 0, 0, 60, 60], []),
+        ([0, 0, 60, 60, 60], [2, 3, 4]),
+        ([0, 0, 60, 60], []),
+        ([60, 0, 0, 60], [0, 3]),
+        ([60, 0], []),
+    ],
+)
+def test_most_machines_that_nobody_met_may_have_run_and_been_lost(first_s, doubted):
+    lives = {(host, 2): LoggedLife(9, t_s, 600.0, 9, is_home=True, machine=host) for host, t_s in enumerate(first_s)}
+    assert lost_together(Evidence(lives, {}, {}, 600.0, first_s, 10.0)) == doubted
+
+
+@pytest.mark.parametrize(("keeper_s", "doubted"), [(100, []), (300, [0, 1])])
+def test_a_host_that_nobody_met_may_have_been_a_lost_ones_only_keeper(keeper_s, doubted):
+    first_s = [0, keeper_s, 0, 0, 0]
+    lives = {(host, 2): LoggedLife(9, t_s, 600.0, 9, is_home=True, machine=host) for host, t_s in enumerate(first_s)}
+    lives[0, 1], lives[0, 2] = LoggedLife(9, 0.0, 200.0, 9), LoggedLife(9, 400.0, 600.0, 9, is_home=True)
+    assert lost_together(Evidence(lives, {}, {}, 600.0, first_s, 10.0)) == doubted
 
 
 @pytest.mark.parametrize(("back_s", "doubted"), [(-60.0, []), (60.0, [0, 1])])

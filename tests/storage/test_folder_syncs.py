@@ -68,6 +68,6 @@ def test_a_new_disk_commits_nothing_on_a_failed_sync_of_its_folder(tmp_path, los
 
 
 def test_a_hosts_votes_are_made_again(tmp_path, lost):
-    with closing(Votes(Places(tmp_path), is_new=True, view=0)) as votes:
+    with closing(Votes(Places(tmp_path), is_new=True, view=0, machines=[[0]])) as votes:
         assert votes.put([(b"key", b"reading", True)])
     assert not lost(tmp_path / FILE)

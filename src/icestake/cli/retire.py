@@ -19,7 +19,8 @@ def command(run: Path, hosts: tuple[int, ...], are_off: bool, timeout: float | N
     their place to another machine.
 
     \b
-    75  try again later: some other host does not answer, or has not finished
+    75  try again later: some other host does not answer, or has not finished;
+        or these hosts had most of the votes on some keys: see `icestake unblock`
      2  refused, as a host is that still answers
     """
     done = client.retire(run, hosts, timeout, are_off)

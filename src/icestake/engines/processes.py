@@ -30,8 +30,10 @@ from icestake.engines.secret import read_secret
 from icestake.errors import UserError
 from icestake.files import FINISHED_FILE, listed, write_whole
 from icestake.record.journal import recover
+from icestake.record.machines import FOLDER as REPORTS
 from icestake.record.parts import close_lists
-from icestake.storage.copies import DISKS, disk_folder
+from icestake.storage.copies import DISKS, LOGS, disk_folder
+from icestake.storage.seal import sealed
 from icestake.world.run_folder import start_run
 from icestake.world.run_lock import sole_use
 from icestake.world.scenario import Scenario, load_scenario
@@ -133,6 +135,8 @@ def _run(share: Share) -> None:
             roster = Roster((out, disks), share.index)
             saved_data.take_back(out, disks)
             collect_lost_parts(share, disks)
+            seals = (out / REPORTS, disks / LOGS) if share.host_count > 1 else ()
+            locks.enter_context(sealed(seals))
             log.warning("starting %s stake processes; the first run also compiles their code", f"{len(share.rows):,}")
             is_dumped = False
             try:

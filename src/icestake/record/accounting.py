@@ -5,20 +5,25 @@ that are as long as it counted them. One machine may be unaccounted for if its l
 whatever it acknowledged.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Container, Mapping, Sequence
 from pathlib import Path
 
 from icestake.errors import noted_in
+from icestake.files import listed
+from icestake.record.journal import FOLDER as JOURNALS
+from icestake.record.machines import FOLDER as REPORTS
 from icestake.record.machines import USAGE_FILE, reports_in, tenures
 from icestake.record.office_parts import is_office
 from icestake.record.torn import is_from_before_lists, lists_of_acks
 from icestake.record.whole import open_record
 from icestake.storage.copies import Copies
 from icestake.storage.holdings import Holdings
-from icestake.storage.lives import Evidence, LoggedLife, Trace, lost_together, wholly_logged
+from icestake.storage.lives import LAUNCH_GRACE_S, Evidence, LoggedLife, Trace, lost_together, wholly_logged
 from icestake.storage.releases import Name, load_releases
 from icestake.storage.retirements import replaced_in_company, retired_alone
+from icestake.storage.seal import is_unfinished_copy
 from icestake.world.run_folder import CHECKPOINT_FOLDER, read_run
 from icestake.world.scenario import Scenario
 
@@ -82,19 +87,37 @@ def _of_hosts(holdings: Holdings, traces: Mapping[Name, Trace], end_s: float, is
         has_record = _is_counted([each]) and (is_record_whole or _is_whole(each.run))
         if each.has_disks and (has_record or has_log or (each.is_finished and each.dumps)):
             present.add(each.host)
-        for report in _reports(each.run) if has_record else ():
-            if "life" in report:
-                name = each.host, report["life"]
-                reported_s[name] = max(report["last_s"], reported_s.get(name, 0.0))
+        for life, last_s in _shown_lives(each.run).items() if has_record else ():
+            reported_s[each.host, life] = max(last_s, reported_s.get((each.host, life), 0.0))
     absent = [host for host in range(max(each.hosts for each in holdings.found)) if host not in present]
     if doubts := _absences(absent, logged, retired_alone(runs), _former_machines(holdings.found)):
         return doubts
-    if hosts := lost_together(Evidence(holdings.lives, traces, reported_s, end_s)):
+    if hosts := lost_together(Evidence(holdings.lives, traces, reported_s, end_s, *_launches(holdings, traces))):
         return [
             f"{_named(hosts)} fell silent together, and may have acknowledged readings that only they held. "
-            "Their folders of that time are lost, or are not among these; an earlier backup does not stand for them"
+            "Their folders of that time are lost, or are not among these; a copy that was made before they "
+            "stopped does not stand for them. Hosts that were first launched well after the start look the same"
         ]
     return []
+
+
+def _shown_lives(run: Path) -> dict[int, float]:
+    """How far each life went that ran in this folder. A copy from before the last one ended may lack some of that."""
+    lives = {report["life"]: report["last_s"] for report in _reports(run) if "life" in report}
+    if lives and is_unfinished_copy(run / REPORTS, listed(run / JOURNALS, "*.wal")):
+        del lives[max(lives)]
+    return lives
+
+
+def _launches(holdings: Holdings, traces: Mapping[Name, Trace]) -> tuple[list[float], float]:
+    """As `Evidence` takes them. A life is named by the Unix time of its start, in microseconds."""
+    about = read_run(holdings.found[0].run)
+    if not (about.get("start_at") and about.get("speedup")):
+        return [], 0.0
+    first_s = [math.inf] * about["hosts"]
+    for host, life in holdings.lives.keys() | traces.keys():
+        first_s[host] = min(first_s[host], (life / 1e6 - about["start_at"]) * about["speedup"])
+    return first_s, LAUNCH_GRACE_S * about["speedup"]
 
 
 def _is_whole(run: Path) -> bool:

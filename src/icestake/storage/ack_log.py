@@ -56,7 +56,7 @@ class Sign(IntEnum):
     RETIRED = 3  # a host that it has given up
     ENDED = 4
     HEARD = 5  # a host that it deals with, and the life in which it has heard that one
-    KNOWN = 6  # its host has been in touch with most machines, and with another rack
+    KNOWN = 6  # only release 0.10.0 wrote it
     RECORDED = 7  # an earlier life, and how far the record had that one which is now wholly in its host's logs
 
 

@@ -1,20 +1,27 @@
 """What a log's signs say of the life that wrote it, and when lost disks may have taken readings with them.
 
-There is one rule. Each moment of a host, from the first trace of it until its retirement or the run's end, is either
-shown by a disk of its own that is here, or lies in a silence. A host acknowledges a reading once another machine has
-it. So readings may be missing only where the silences of two machines overlap, unless both their records are here.
-Before its first trace, a host acknowledges nothing and its copies count for nothing.
+There is one rule. Each moment of a host, from the start until its retirement or the run's end, is either shown by a
+disk of its own that is here, or lies in a silence. A host acknowledges a reading once another machine has it. So
+readings may be missing only where the silences of two machines overlap, unless both their records are here.
+
+A host is silent until the first trace of it, since a late launch looks like a lost disk. Such silences alone leave a
+doubt only if they take in most machines: a host needs word of most, and leaves a trace with those that it asks.
 """
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from fractions import Fraction
 from itertools import groupby
 from typing import NamedTuple
 
 from icestake.storage.ack_log import Ack, Sign
 from icestake.storage.releases import Name
+
+# No host acknowledges a reading or grants a key for so long after the start, by the wall clock. So one that is launched
+# by then has lost nothing, even on an empty disk. It is half of the least time that `submit` waits by default.
+LAUNCH_GRACE_S = 10.0
 
 
 @dataclass
@@ -23,7 +30,7 @@ class LoggedLife:
     first_s: float = math.inf
     last_s: float = -math.inf
     signed_bytes: int = 0  # where its last sign ends. Logs up to release 0.9.0 have none
-    is_home: bool = False  # that sign is beside its host's own disks, and no later life has used those
+    is_home: bool = False  # that sign is beside its host's own disks, not in a backup, and no later life used those
     reported_s: float = -math.inf  # its own folder has a report that goes this far
     machine: int = 0
     has_ended: bool = False
@@ -68,6 +75,8 @@ class Evidence(NamedTuple):
     traces: Mapping[Name, Trace]  # in the hosts' reports
     recorded_s: Mapping[Name, float]  # how far a whole record has each life
     end_s: float  # of the run
+    first_s: Sequence[float] = ()  # by host: when the first life that any folder names began
+    opened_s: float = 0.0  # when `LAUNCH_GRACE_S` ended
 
 
 class _Silence(NamedTuple):
@@ -76,20 +85,34 @@ class _Silence(NamedTuple):
     host: int
     machine: int | None
     is_recorded: bool  # so only the copies that it kept for others are unaccounted for
+    is_traced: bool = True  # or the host may not have run at all
 
 
 def lost_together(evidence: Evidence) -> list[int]:
     """The hosts that may have had each other's only copies."""
     is_one_machine = len({life.machine for life in evidence.lives.values() if life.signed_bytes}) == 1
     hosts, lasting = set[int](), list[_Silence]()
-    for silence in sorted(_silences(evidence), key=lambda each: each.start_s):
+    silences = sorted(_silences(evidence), key=lambda each: each.start_s)
+    for silence in silences:
         lasting = [each for each in lasting if each.end_s > silence.start_s]
-        for other in lasting:
+        for other in (each for each in lasting if each.is_traced or silence.is_traced):
             are_apart = is_one_machine or other.machine is None or other.machine != silence.machine
             if are_apart and other.host != silence.host and not (other.is_recorded and silence.is_recorded):
                 hosts |= {other.host, silence.host}
         lasting.append(silence)
-    return sorted(hosts)
+    untraced = {each.host for each in silences if not each.is_traced}
+    return sorted(hosts | untraced if len(untraced) > 1 and _are_most(untraced, evidence) else hosts)
+
+
+def _are_most(hosts: set[int], evidence: Evidence) -> bool:
+    """As the hosts count: by machine if there are three or more, and of two halves, that with the first host."""
+    signed = {host: life.machine for (host, _), life in sorted(evidence.lives.items()) if life.signed_bytes}
+    machines = [signed.get(host, -1 - host) for host in range(len(evidence.first_s))]
+    if len(set(machines)) < 3:
+        machines = list(range(len(machines)))
+    sharing = Counter(machines)
+    share = sum(Fraction(1, sharing[machines[host]]) for host in hosts) / len(sharing)
+    return 2 * share > 1 or (2 * share == 1 and 0 in hosts)
 
 
 def wholly_logged(lives: Mapping[Name, LoggedLife]) -> list[int]:
@@ -104,7 +127,7 @@ def wholly_logged(lives: Mapping[Name, LoggedLife]) -> list[int]:
 
 
 def _silences(evidence: Evidence) -> Iterator[_Silence]:
-    """From the last that is known of each life which no disk shows, until its host was back or retired."""
+    """Until each host's first trace, and from the last that is known of each life which no disk shows to the next."""
     lives, retired_s = evidence.lives, defaultdict[int, list[float]](list)
     traces = defaultdict(Trace, evidence.traces)
     for life in lives.values():
@@ -112,6 +135,12 @@ def _silences(evidence: Evidence) -> Iterator[_Silence]:
             retired_s[host].append(t_s)
         for name, t_s in life.heard_s.items():
             traces[name] |= Trace(t_s)
+    first_s = list(evidence.first_s)
+    for (host, _), trace in traces.items() if first_s else ():
+        first_s[host] = min(first_s[host], trace.ran_s)
+    for host, t_s in enumerate(first_s):
+        if (end_s := min([t_s, *retired_s[host]])) > evidence.opened_s:
+            yield _Silence(evidence.opened_s, end_s, host, None, is_recorded=False, is_traced=False)
     for host, names in groupby(sorted(lives.keys() | traces.keys(), reverse=True), key=lambda name: name[0]):
         later: list[LoggedLife] = []  # that have signs, the next one last
         for name in names:

@@ -13,6 +13,7 @@ from icestake.storage import ack_log
 from icestake.storage.ack_log import Ack
 from icestake.storage.lives import LoggedLife
 from icestake.storage.releases import Name, Span, joined
+from icestake.storage.seal import is_unfinished_copy
 
 RecordedSpans = Callable[[], Mapping[Name, list[Span]]]  # of each log: all their acknowledgements have rows in acks/
 
@@ -60,6 +61,7 @@ def read_logs(
             holed.append(((host, life), _holes(entries), flaws))
         lives[host, life] = LoggedLife(max(entries, default=0))
         untouched = [path for path in at_home if newest.get((path.parent, host)) == life]  # so not given back
+        untouched = [path for path in untouched if not is_unfinished_copy(path.parent, ack_log.log_files(path.parent))]
         for place, (end, ack) in enumerate(entries.items()):
             if gap := ack_log.gap_made_up(ack):
                 made_up[host, gap[0]].append((life, gap[1:]))

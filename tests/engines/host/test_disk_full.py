@@ -112,7 +112,7 @@ def test_a_start_waits_for_room(tmp_path, monkeypatch):
     for module in (health, server):
         full_at_first(monkeypatch, module, "write_whole", 2)
     health.Health(share)
-    acks = SimpleNamespace(has_spread=lambda: True)
+    acks = SimpleNamespace()
     with closing(Loop()) as loop, closing(server.ControlServer(share, loop, None, acks, tmp_path, print)):
         assert (tmp_path / "control.json").exists() and (tmp_path / "hosts" / "0.stakes.json").exists()
 

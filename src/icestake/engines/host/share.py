@@ -11,6 +11,7 @@ from pathlib import Path
 import numpy as np
 
 from icestake.engines.host.addresses import Address
+from icestake.storage.lives import LAUNCH_GRACE_S
 from icestake.world.links import ever_linked
 from icestake.world.placement import place
 from icestake.world.scenario import Scenario
@@ -59,6 +60,19 @@ class Share:
     @property
     def is_rejoining(self) -> bool:
         return bool(self.address) or (self.start_at is not None and self.launched_at > self.start_at)
+
+    @property
+    def is_first_launch(self) -> bool:
+        """Whether it was launched too early for any earlier life of this host to have voted on a key."""
+        return not self.is_rejoining or (not self.address and self.launched_at < self._opens_at)
+
+    def has_opened(self) -> bool:
+        """Whether the hosts may grant keys and acknowledge readings yet."""
+        return time.time() >= self._opens_at
+
+    @property
+    def _opens_at(self) -> float:
+        return (self.start_at or 0.0) + LAUNCH_GRACE_S * (self.host_count > 1)
 
     def age_s(self, t_s: float) -> float:
         """How long ago this time of the survey was due by the wall clock. 0 if that does not rule."""

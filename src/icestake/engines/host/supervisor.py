@@ -44,7 +44,7 @@ _CROWD = 200  # more stakes than this would keep the emulators, and so the clien
 _MOST_HELD = 1000  # lots of frames; older ones would come too late anyway
 _REPORT_EVERY_S = 5.0
 _LOOK_EVERY_S = 0.5
-_LINGER_S = (1.5, 10.0)  # after the last step: the least, for others' acknowledgements, and the most, for our own
+_LINGER_S = (1.5, 15.0)  # after the last step: the least, for others' acknowledgements, and the most, for our own
 _EXIT_PATIENCE_S = 20.0
 _SETTLING_S = 3.0  # stakes practise until this long before the start, at the latest
 
@@ -257,6 +257,8 @@ class Supervisor:
     def _finish(self) -> None:
         self._write_health()
         self.desk.closed_because, self.desk.is_over = "the run is ending", True
+        while self._network and not self._share.has_opened():
+            self._serve(_POLL_S)
         ended_s = time.monotonic()
         while self._network and time.monotonic() - ended_s < _LINGER_S[bool(self.acks.held_back)]:
             self._serve(_POLL_S)
@@ -270,7 +272,7 @@ class Supervisor:
             emulator.order("finish")
         self._serve_until_idle()
         if held_back := self.acks.held_back:
-            log.warning("%d readings stay unacknowledged, because no second machine took a copy", held_back)
+            log.warning("%d readings stay unacknowledged, because too few machines answered", held_back)
 
     def _serve_until_idle(self) -> None:
         while any(emulator.is_busy for emulator in self._emulators):

@@ -19,7 +19,7 @@ from tests.world.support import make
 
 @pytest.mark.parametrize(("key", "verdict"), [("acknowledged", "waiting"), ("new", "refused")])
 def test_a_full_stake_refuses_no_reading_that_was_acknowledged(tmp_path, key, verdict):
-    acks, replies = SimpleNamespace(has_spread=lambda: True, meaning_of={"acknowledged": ("s0", "s1", 40.0)}.get), []
+    acks, replies = SimpleNamespace(meaning_of={"acknowledged": ("s0", "s1", 40.0)}.get), []
     share = Share(make(tmp_path, line(2)), tmp_path)
     with closing(Loop()) as loop, closing(ControlServer(share, loop, None, acks, tmp_path, print)) as desk:
         ticket = desk._ticket("client", Request(1, 0, 40.0, key), replies.append)
@@ -31,7 +31,7 @@ def test_a_client_that_repeats_itself_is_told_the_pace_before_a_busy_stake_answe
     share, replies = Share(make(tmp_path, line(2)), tmp_path), []
     with (
         closing(Loop()) as loop,
-        closing(ControlServer(share, loop, None, SimpleNamespace(has_spread=lambda: True), tmp_path, print)) as desk,
+        closing(ControlServer(share, loop, None, SimpleNamespace(), tmp_path, print)) as desk,
     ):
         desk.closed_because, desk.round_wall_s = "", 30.0
         for _ in range(2):
@@ -41,7 +41,7 @@ def test_a_client_that_repeats_itself_is_told_the_pace_before_a_busy_stake_answe
 
 def test_a_copy_of_a_refused_call_is_refused_again_and_never_reaches_the_stake(tmp_path):
     share, sent, replies = Share(make(tmp_path, line(2)), tmp_path), [], []
-    acks, request = SimpleNamespace(has_spread=lambda: True, meaning_of=lambda _: None), Request(1, 0, 40.0, "tape")
+    acks, request = SimpleNamespace(meaning_of=lambda _: None), Request(1, 0, 40.0, "tape")
     with closing(Loop()) as loop:
         desk = ControlServer(share, loop, None, acks, tmp_path, lambda *message: sent.append(message[2]))
         with closing(desk):
@@ -60,9 +60,7 @@ def test_a_client_is_answered_though(tmp_path, trouble):
     with closing(Loop()) as loop, ExitStack() as stack, ThreadPoolExecutor(1) as pool:
         resource.setrlimit(resource.RLIMIT_NOFILE, (limits[1], limits[1]))
         stack.callback(resource.setrlimit, resource.RLIMIT_NOFILE, limits)
-        desk = stack.enter_context(
-            closing(ControlServer(share, loop, None, SimpleNamespace(has_spread=lambda: True), tmp_path, print))
-        )
+        desk = stack.enter_context(closing(ControlServer(share, loop, None, SimpleNamespace(), tmp_path, print)))
         for _ in range(320 * ("unread" in trouble)):
             paused = stack.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
             paused.bind("")
@@ -83,7 +81,7 @@ def test_a_relayed_refusal_comes_whole_and_is_final_only_if_one_life_had_the_cal
     refusal = f"stake {'🧊' * 40!r}: reading {os.urandom(64).hex()!r} was not taken: {'it is full, ' * 20}so collect"
     with (
         closing(Loop()) as loop,
-        closing(ControlServer(share, loop, None, SimpleNamespace(has_spread=lambda: True), tmp_path, print)) as desk,
+        closing(ControlServer(share, loop, None, SimpleNamespace(), tmp_path, print)) as desk,
     ):
         desk._share, desk._network = Mock(host_of=[0, 1], index=0), Mock(silent_s=lambda _: 0.0)
         for desk._network.life_of.return_value in lives:

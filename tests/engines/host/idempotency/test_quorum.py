@@ -48,6 +48,12 @@ class World:
                 self.retired[index], network.retired, network.view = retired, retired, view_of(retired)
                 network.on_retirement()
 
+    def unblock(self):
+        self.claim("none")
+        for each in self.keys.values():
+            each.accept_loss()
+        self.claim("none")
+
     def back_up(self, index):
         shutil.copytree(self.folder / str(index), self.folder / f"backup{index}")
 
@@ -155,7 +161,7 @@ def test_keys_outlive_the_replacement_of_every_machine_in_turn(make, count):
         world.start(index, is_empty=True)
         world.claim("none", steps=300)
     assert all(world.claim(name, (1, "second")) == [False] for name in names)
-    assert not any(each.winners_for(0, START).is_blank for each in world.keys.values())
+    assert not any(each.winners_for(0, START).blank_seats for each in world.keys.values())
 
 
 def test_a_replaced_home_abstains_while_the_only_one_that_remembers_is_out_of_reach(make):
@@ -305,7 +311,7 @@ def test_a_host_that_restarts_before_it_has_the_keys_of_a_retired_one_abstains(m
     world.down = {0, 1, 2}
     world.retire(0)
     world.start(1)
-    assert not world.keys[1]._votes.is_current and world.keys[1].winners_for(2, START).is_blank
+    assert not world.keys[1]._votes.is_current and world.keys[1].winners_for(2, START).blank_seats
 
 
 def upset(world, step):
@@ -428,7 +434,7 @@ def test_the_runs_copy_of_the_votes_is_whole_only_if_their_last_life_saved_it(ma
         world.keys.pop(0)._votes._db.close()
     world.start(0, is_empty=True, with_run=True)
     assert world.keys[0].had_own_disk != is_killed
-    assert world.keys[0].winners_for(0, START).is_blank  # its machine's memory is gone too
+    assert world.keys[0].winners_for(0, START).blank_seats  # its machine's memory is gone too
     assert world.claim("k", (0, "second")) == [False]
 
 
@@ -441,6 +447,7 @@ def test_a_failure_to_open_the_votes_leaves_no_lock_to_wait_for(make, monkeypatc
         patch.setattr(store, "sync_folder", fail)
         world.start(0)
         assert world.keys[0].claim("k", "a") is None  # the log's record of the error keeps the connection alive
+    world.unblock()  # votes that could not be read count as lost
     assert world.keys[0].claim("k", "a")
 
 
@@ -563,14 +570,13 @@ def test_slow_syncs_take_a_small_share_of_a_hosts_time_and_every_key_is_still_gr
     keys.close()
 
 
-def test_a_key_is_not_granted_again_after_all_who_recorded_it_lost_their_disks(make, request):
+def test_a_key_is_not_granted_again_after_all_who_recorded_it_lost_their_disks(make):
     world = make(5)
     world.down = {3, 4}
     assert world.claim("k", (0, "first")) == [True]
     for index in range(3):
         world.start(index, is_empty=True)
     world.down = set()
-    expect_failure(request, "the others hear just what they would if those three had granted nothing")
     assert world.claim("k", (4, "second")) != [True]
 
 
@@ -610,59 +616,32 @@ def test_most_homes_that_lose_their_disks_together_grant_no_key_until_that_is_ac
     assert world.claim("k", (asker, "second"), steps=300) == [True]
 
 
-@pytest.mark.parametrize("late", [3, 5])
-def test_hosts_that_are_first_launched_late_need_no_operator_until_they_lose_disks(make, late):
+@pytest.mark.parametrize("late", [2, 3, 5])
+def test_hosts_that_are_first_launched_late_need_the_operator_only_if_they_are_most_homes(make, late):
     world = make(5)
     for index in range(late):
         world.start(index, is_empty=True)
+    assert world.claim("first", (4, "a"), steps=200) == [True if late == 2 else None]
+    world.unblock()
     assert world.claim("first", (4, "a"), steps=200) == [True]
     for index in range(3):
         world.start(index, is_empty=True)
     assert world.claim("second", (4, "a"), steps=200) == [None]
 
 
-@pytest.mark.parametrize("is_more_lost", [False, True])
-def test_the_loss_of_one_rack_needs_no_operator_unless_another_host_went_with_it(make, is_more_lost):
-    world = make(12)
-    homes = quorum.homes([[index] for index in range(12)], quorum._digest("k"))
-    for index in homes[:3]:
-        world.hosts[index] = world.hosts[index]._replace(rack="north")
-    world.claim("none")
-    for index in homes[:3] + [min(set(range(12)) - set(homes))] * is_more_lost:
-        world.start(index, is_empty=True)
-    assert world.claim("k", (homes[4], "a"), steps=300) == [None if is_more_lost else True]
-
-
-@pytest.mark.parametrize("is_made_up", [False, True])
-@pytest.mark.parametrize("count", [7, 40])
-def test_an_earlier_loss_elsewhere_counts_with_a_racks_only_until_its_copies_are_made_up(make, count, is_made_up):
+@pytest.mark.parametrize("count", [7, 12])
+def test_a_key_that_only_one_rack_recorded_is_not_granted_again_after_its_loss(make, count):
     world = make(count)
     homes = quorum.homes([[index] for index in range(count)], quorum._digest("k"))
     for index in homes[:3]:
         world.hosts[index] = world.hosts[index]._replace(rack="north")
     world.claim("none")
-    world.keys[homes[0]].has_spread = lambda: is_made_up
-    world.start(min(set(range(count)) - set(homes)), is_empty=True)
-    world.claim("none", steps=300)
-    assert all(each.is_caught_up for each in world.keys.values())
+    world.down = set(range(count)) - set(homes[:3])
+    assert world.claim("k", (homes[0], "first")) == [True]
     for index in homes[:3]:
         world.start(index, is_empty=True)
-    assert world.claim("k", (homes[4], "a"), steps=300) == [True if is_made_up else None]
-
-
-def test_a_host_that_went_with_another_rack_still_says_so_after_a_reboot(make):
-    world = make(7)
-    homes = quorum.homes([[index] for index in range(7)], quorum._digest("k"))
-    for index in homes[:3]:
-        world.hosts[index] = world.hosts[index]._replace(rack="north")
-    world.claim("none")
-    world.keys[homes[0]].has_spread = lambda: False
-    world.start(other := min(set(range(7)) - set(homes)), is_empty=True)
-    world.claim("none")
-    assert world.keys[other].is_caught_up
-    for index in range(7):
-        world.start(index, is_empty=index in homes[:3], is_rebooted=True)
-    assert world.claim("k", (homes[4], "a"), steps=300) == [None]
+    world.down = set()
+    assert world.claim("k", (homes[4], "second"), steps=300) == [None]
 
 
 def test_an_unblock_that_did_not_finish_accepts_no_later_loss(make):
@@ -712,7 +691,7 @@ def test_votes_that_are_restored_under_a_running_host_are_not_sealed_again(make,
     assert not world.keys[0].had_own_disk
 
 
-def test_a_key_is_not_granted_again_after_one_who_recorded_it_lost_its_disk_and_the_other_was_retired(make, request):
+def test_a_key_is_not_granted_again_after_one_who_recorded_it_lost_its_disk_and_the_other_was_retired(make):
     world = make(3)
     assert world.claim("met", (0, "all")) == [True]
     world.down = {2}
@@ -721,5 +700,46 @@ def test_a_key_is_not_granted_again_after_one_who_recorded_it_lost_its_disk_and_
     world.start(0, is_empty=True)
     assert world.claim("k", (2, "second")) == [None]
     world.retire(1)
-    expect_failure(request, "only a key's present homes are counted as lost")
-    assert world.claim("k", (2, "second")) != [True]
+    for _ in range(2):
+        assert world.claim("k", (2, "second"), steps=300) == [None]
+        for index in (0, 2):
+            world.start(index, is_rebooted=True)
+    world.unblock()
+    assert world.claim("k", (2, "second")) == [True]
+
+
+@pytest.mark.parametrize(("count", "retired", "wiped"), [(3, 1, 1), (5, 3, 0), (12, 3, 0), (12, 2, 1), (12, 1, 2)])
+def test_a_key_is_not_granted_again_after_those_who_recorded_it_were_retired_or_wiped(make, count, retired, wiped):
+    """Its new homes may all have their disks. No earlier `unblock` covers this, and no restart ends it."""
+    world = make(count)
+    homes = quorum.homes([[index] for index in range(count)], quorum._digest("k"))
+    recorders, asker = homes[: retired + wiped], homes[-1]
+    world.unblock()
+    world.down = set(range(count)) - set(recorders)
+    assert world.claim("k", (homes[0], "first")) == [True]
+    world.down = set(recorders[:retired])
+    for index in recorders[retired:]:
+        world.start(index, is_empty=True)
+    world.retire(*world.down)
+    for _ in range(2):
+        assert world.claim("k", (asker, "second"), steps=300) == [None]
+        assert world.keys[asker].is_blocked
+        for index in set(range(count)) - world.down:
+            world.start(index, is_rebooted=True)
+    world.unblock()
+    assert world.claim("k", (asker, "second"), steps=300) == [True]
+
+
+def test_hosts_that_are_retired_together_need_no_operator_if_every_key_keeps_most_of_its_homes(make):
+    world = make(40)
+    world.down = {0, 1, 2, 3}
+    world.retire(*world.down)
+    assert world.claim("k", (9, "first"), steps=300) == [True]
+
+
+@pytest.mark.parametrize("count", [5, 12])
+def test_homes_that_are_not_most_of_the_machines_grant_a_key_only_after_later_word_of_those(make, count):
+    """They may have been suspended together and retired, and their leases would not have run out."""
+    world = make(count)
+    world.keys[0]._is_in_touch = lambda since_s: since_s < 0
+    assert world.claim("k", (0, "first")) == [True if count == 5 else None]

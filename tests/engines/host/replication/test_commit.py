@@ -54,6 +54,7 @@ def life(share, number):
     """Yields the acknowledgements, and a function that lets the buddy confirm them all."""
     network = SimpleNamespace(hosts=HOSTS, index=0, life=number, beat_s=1, watched=set(), handlers={}, retired=set())
     network.silent_s, network.send, network.life_of = lambda host: 0, lambda *_: None, lambda host: 1
+    network.clock = lambda: replica.time.monotonic()
 
     def confirm():
         for _ in range(40):

@@ -61,7 +61,7 @@ def test_late_word_of_a_copy_that_has_since_been_dropped_does_not_count(world): 
     owner, stand_in = world.machines[2], min(set(world.machines) - {2, *buddies(2)})
     owner.mirror.add(some_acks(2, 0, 5))
     world.run(10)
-    owner.handlers[Kind.HAVE](stand_in, replica._holding(owner.mirror._own, True))
+    owner.handlers[Kind.HAVE](stand_in, replica._holding(owner.mirror._own))
     assert not owner.mirror._stream(stand_in, (2, owner.life)).held
 
 

@@ -116,48 +116,31 @@ def test_what_was_released_comes_back_to_each_lost_machine_in_turn(world):
     assert sum(map(len, released.values())) > 400
 
 
-@pytest.mark.parametrize("unknown", [2, buddies(2)[0]])
-def test_nothing_is_released_by_a_host_that_is_not_yet_known_or_on_its_word(world, unknown):
-    for index in set(world.machines) - {2, buddies(2)[0]} if unknown != 2 else ():  # so that none can stand in
+def test_nothing_is_released_by_a_host_that_does_not_hear_most_machines(world):
+    owner = world.machines[2]
+    owner.mirror.is_in_touch = lambda _: False
+    owner.mirror.add(acks := some_acks(2, 0, 100))
+    world.run(20)
+    assert not owner.released
+    owner.mirror.is_in_touch = lambda _: True
+    world.run(20)
+    assert owner.released == acks
+
+
+@pytest.mark.parametrize("left", [[0, 1, 3, 5], [0]], ids=["a stand-in", "one usual keeper"])
+def test_other_keepers_than_the_usual_count_only_after_later_word_of_most_machines(world, left):
+    """They may have been chosen behind a cut, under a lease from before it."""
+    owner, word_s = world.machines[2], world.now_s
+    owner.mirror.is_in_touch = lambda since_s: word_s > since_s
+    owner.mirror.add(acks := some_acks(2, 0, 20))
+    world.run(10)
+    for index in set(world.machines) - {2, *left}:
         world.lose(index)
-    world.machines[unknown].mirror.is_known = False
-    world.machines[2].mirror.add(acks := some_acks(2, 0, 100))
-    world.run(20)
-    assert not world.machines[2].released
-    world.machines[unknown].mirror.is_known = True
-    world.run(20)
-    assert world.machines[2].released == acks
-
-
-@pytest.mark.parametrize("unknown", [buddies(2)[:1], buddies(2), [0, 1, 3, 4, 5]], ids=["one", "both", "all"])
-def test_what_is_released_beside_unknown_keepers_is_on_a_known_machine(world, unknown):
-    for index in unknown:
-        world.machines[index].mirror.is_known = False
-    owner, known = world.machines[2], [world.machines[index] for index in set(world.machines) - {2, *unknown}]
-    for ack in (acks := some_acks(2, 0, 30)):
-        owner.mirror.add([ack])
-        world.run(1)
-        assert set(owner.released) <= {entry for each in known for entry in each.mirror.logged()}
-    world.run(20)
-    assert owner.released == (acks if known else [])
-
-
-def test_a_keeper_that_stays_unknown_has_a_stand_in_until_it_is_known(world):
-    owner, keeper = world.machines[2], world.machines[buddies(2)[0]]
-    keeper.mirror.is_known, acks = False, some_acks(2, 0, 30)
-    spans = []
-    for ack in acks:
-        spans.append(owner.mirror.add([ack]))
-        world.run(1)
-    assert owner.mirror.is_well_kept(spans[20])
-    known = [each.mirror for each in world.machines.values() if each not in (owner, keeper)]
-    assert sum(acks[20] in mirror.logged() for mirror in known) >= 2
-    keeper.mirror.is_known = True
-    for index in set(world.machines) - {2, keeper.index}:
-        world.lose(index)
-    world.run(20)
-    owner.mirror.add(later := some_acks(2, 30, 10))
-    world.run(20)
+    owner.mirror.add(later := some_acks(2, 20, 20))
+    world.run(30)
+    assert owner.released == acks
+    word_s = math.inf
+    world.run(5)
     assert owner.released == acks + later
 
 
@@ -168,7 +151,6 @@ def test_hosts_that_meet_before_the_start_note_it_on_their_own_disks_and_copy_it
         return {entry[0] for entry in entries if entry[1] == Sign.HEARD}
 
     pulse = Pulse(witness := world.machines[2], witness.mirror, lambda: 0.0)
-    pulse.await_others(lambda: True)
     for _ in range(5):
         world.run(1)
         pulse.beat(-math.inf, 0)
@@ -466,16 +448,16 @@ def test_at_the_moment_of_its_release_a_reading_is_on_three_machines_in_two_rack
     assert len(released) >= 8 * 10
 
 
-def test_a_host_that_reaches_one_other_of_forty_acknowledges_and_spreads_its_copies_when_more_return(world):
+def test_a_host_that_reaches_one_other_of_forty_copies_to_it_and_acknowledges_once_another_rack_returns(world):
     anew(world, [Address(f"machine{n}", 1, f"rack{n // 20}") for n in range(40)])
     for index in range(2, 40):
         world.lose(index)
     world.machines[0].mirror.add(acks := some_acks(0, 0, 20))
-    world.run(10)
-    assert world.machines[0].released == acks
+    world.run(20)
+    assert list(world.machines[1].mirror.logged()) == acks and not world.machines[0].released
     world.start(39)
     world.run(10)
-    assert list(world.machines[39].mirror.logged()) == acks
+    assert list(world.machines[39].mirror.logged()) == acks == world.machines[0].released
 
 
 def test_restarts_do_not_scatter_a_log_over_the_cluster(world):
@@ -548,7 +530,7 @@ def test_a_lost_hosts_logs_go_to_its_heirs_too(world):
 @pytest.mark.parametrize(
     ("racks", "third", "in_the_end"), [("aaa", "silent", True), ("aab", "silent", False), ("aaa", "slow", False)]
 )
-def test_a_client_waits_for_another_rack_and_for_a_third_machine_that_may_answer(world, racks, third, in_the_end):
+def test_a_reading_waits_for_another_rack_and_for_a_third_machine_that_may_answer(world, racks, third, in_the_end):
     anew(world, [Address(f"machine{n}", 1, rack) for n, rack in enumerate(racks)])
     world.run(15)
     first, keeper, takes = world.machines[0], world.machines[2], world.machines[2].handlers.pop(Kind.OFFER)
@@ -556,9 +538,9 @@ def test_a_client_waits_for_another_rack_and_for_a_third_machine_that_may_answer
         del world.machines[2]
     span = first.mirror.add(acks := some_acks(0, 0, 5))
     world.run(7)
-    assert first.released == acks and not first.mirror.is_well_kept(span)
+    assert not first.released and not first.mirror.has_released(span)
     world.run(20)
-    assert first.mirror.is_well_kept(span) == in_the_end
+    assert first.mirror.has_released(span) == (first.released == acks) == in_the_end
     world.machines[2], keeper.handlers[Kind.OFFER] = keeper, takes
     world.run(5)
-    assert first.mirror.is_well_kept(span) and list(keeper.mirror.logged()) == acks
+    assert first.mirror.has_released(span) and list(keeper.mirror.logged()) == acks

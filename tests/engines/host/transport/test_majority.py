@@ -1,5 +1,6 @@
 """Leases of three hosts, on a pretend network whose packets can be slow."""
 
+import time
 from functools import partial
 from types import SimpleNamespace
 
@@ -7,16 +8,17 @@ import pytest
 
 from icestake.engines.host.addresses import Address
 from icestake.engines.host.transport.majority import Majority
+from icestake.engines.host.transport.platform import THIS_MACHINE
 
 HOSTS = [Address(f"machine{n}", 1) for n in range(3)]
 LEASE_S = 3.6
 
 
 class Wires:
-    def __init__(self):
+    def __init__(self, opens_s=0.0):
         self.now_s, self.delay_s, self.in_flight = 100.0, 0.0, []
         self.networks = [self._network(index) for index in range(3)]
-        self.majorities = list(map(Majority, self.networks))
+        self.majorities = [Majority(each, lambda: self.now_s >= opens_s) for each in self.networks]
 
     def run(self, seconds):
         """Whether host 0 held its lease, at each step."""
@@ -57,6 +59,20 @@ def test_packets_that_are_older_than_the_lease_do_not_renew_it(delay_s):
     wires.delay_s = delay_s
     wires.run(LEASE_S)
     assert not any(wires.run(60))
+
+
+def test_no_word_counts_from_before_the_run_has_opened():
+    wires = Wires(opens_s=110.0)
+    assert not any(wires.run(9.9))
+    wires.delay_s = 1000
+    assert not any(wires.run(2))
+    wires.delay_s = 0
+    assert wires.run(2)[-1]
+
+
+def test_a_lease_is_timed_by_a_clock_that_runs_through_a_suspend(monkeypatch):
+    monkeypatch.setattr(time, "clock_gettime", {time.CLOCK_BOOTTIME: 1e9}.get)
+    assert THIS_MACHINE.clock() == 1e9
 
 
 def test_an_answer_to_an_earlier_life_is_no_word():

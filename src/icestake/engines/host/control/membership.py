@@ -18,7 +18,7 @@ from icestake.engines.host.transport.majority import Majority, is_majority
 from icestake.engines.host.transport.network import Network
 from icestake.engines.host.transport.packets import Kind
 from icestake.engines.host.transport.roster import Change, Members
-from icestake.errors import UserError
+from icestake.errors import LaterError, UserError
 
 ROLL_CALL_S = 3.0  # how long the named hosts must stay silent
 _IN_FLIGHT_S = 1.0  # the last packets of a host that has just died may be read this late
@@ -52,6 +52,11 @@ class Membership:
                 return {"waiting": "this host cannot write to its disks; no host is retired yet"}
         call.has_stood = True
         if busy := self._ask_the_busy(number, Kind.SETTLING) + [network.index] * (not self._is_settled()):
+            if self._keys.is_blocked:
+                raise LaterError(
+                    "the retirement stands, but hosts that are retired or have lost their disks may have had the only "
+                    "record of some keys. New keys wait until you run `icestake unblock`; then run this command again"
+                )
             due = f"keys or copies are still due at host {_named(busy)}"
             return {"waiting": f"the retirement stands, but {due}; if several lost their disks, see `icestake unblock`"}
         return {"done": {"living": len(network.hosts) - len(network.retired)}}

@@ -43,6 +43,7 @@ from icestake.files import write_whole
 from icestake.stake.ports import Estimate, Reading
 from icestake.storage.ack_log import Ack
 from icestake.storage.copies import DISKS
+from icestake.storage.lives import LAUNCH_GRACE_S
 from icestake.storage.retirements import note_complete
 
 _MAX_TICKETS = 10_000
@@ -58,12 +59,14 @@ _MOST_RADIO_RANGES = 10
 _TEXT_BYTES = 900  # so that any reply fits a packet; a refusal with the longest key and ids has fewer
 _TOO_FEW_COPIES = (
     "both stakes have stored it, but no second machine has answered to keep a copy, or none in another rack, "
-    "or a third is slow to; see `icestake status`"
+    "or a third is slow to, or most machines are silent; see `icestake status`"
 )
 _TOO_FEW = (
     "too few machines answer to be sure that the key names no other reading; "
-    "if hosts are gone for good, see `icestake retire --help`; if several lost their disks, `icestake unblock --help`"
+    "if hosts are gone for good, see `icestake retire --help`; "
+    "if several lost their disks, were retired or were launched late, `icestake unblock --help`"
 )
+_TOO_EARLY = f"the hosts take readings from {LAUNCH_GRACE_S:g} s after the start, so that all can be launched first"
 
 
 class Request(NamedTuple):
@@ -101,17 +104,20 @@ class ControlServer:
         self._lives_asked: dict[int, set[int]] = {}  # by ticket: those of the stake's host, if that is another
         self._refusals = Refusals[Message](_MOST_REFUSALS)
         acks.on_submitted = self._acknowledged
-        self._majority = network and Majority(network)
-        is_in_touch = self._majority.is_held if self._majority else lambda _: True
+        self._majority = network and Majority(network, share.has_opened)
         places = _places(share, network, disks)
-        self._keys = Keys(network, places, not share.is_rejoining, is_in_touch=is_in_touch, has_spread=acks.has_spread)
-        self.had_own_disk, self.sharing_syncs = self._keys.had_own_disk, self._keys.sharing_syncs
+        if network and self._majority:
+            self._keys = Keys(network, places, share.is_first_launch, network.clock, self._majority.is_held)
+            acks.depend_on(self._majority)
+        else:
+            self._keys = Keys(None, places, share.is_first_launch)
+        self.had_own_disk = self._keys.had_own_disk or not share.is_rejoining
+        self.sharing_syncs = self._keys.sharing_syncs
         if not self.had_own_disk:
             self._keys.remember(acks.meanings_on_disks())
         if network:
             self._keys.remember(acks.meanings())
             acks.on_copied = self._keys.remember
-            acks.await_others(partial(is_in_touch, -math.inf))
         self.dispatch = Dispatch(
             share, network, send, lambda: not (self.closed_because or acks.is_catching_up), lambda: acks.is_whole
         )
@@ -301,7 +307,7 @@ class ControlServer:
         else:
             is_granted = self._keys.claim(request.key, wanted, (self._take, ticket))
         if is_granted is None:
-            reply({"waiting": _TOO_FEW})
+            reply({"waiting": _TOO_FEW if self._share.has_opened() else _TOO_EARLY})
         elif not is_granted:
             self._settle(ticket, {"refused": f"the key {request.key!r} already names another reading"})
         return bool(is_granted)

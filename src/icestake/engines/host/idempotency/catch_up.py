@@ -2,8 +2,6 @@
 
 It asks its partners for their winners, a page at a time, and goes on asking those that do not answer, or that may have
 lacked some. If they have all answered and that is not enough, it asks every host.
-A host that has lost its disk says so until it has heard from every host of the other racks that it has its votes and
-has made up its copies. A disk that goes after that did not go together with this one.
 """
 
 import struct
@@ -15,18 +13,15 @@ from typing import NamedTuple, Protocol
 from icestake.engines.host.transport.network import Network
 from icestake.engines.host.transport.packets import BODY_BYTES, Kind
 
-_ASKING = struct.Struct("<16sq??")  # the key that a page is to follow, and the asker's `Life`
-# That key, `last`, `blank_seats`, if the asker's chain is known, if the asker was ever a voter, and the giver's `Life`.
-_PLACE = struct.Struct("<16s16sB??q??")
+_ASKING = struct.Struct("<16sq?")  # the key that a page is to follow, and the asker's `Life`
+# That key, `last`, `blank_seats`, if the asker's chain is known, and the giver's `Life`.
+_PLACE = struct.Struct("<16s16sB?q?")
 _WINNER = struct.Struct("<16s16s")  # digests of a key and its reading
 PAGE = (BODY_BYTES - _PLACE.size) // _WINNER.size
 START, END = bytes(16), b"\xff" * 16
 _AT_ONCE, _EVERY_S = 16, 0.5
 _ALL_SEATS = 0xFF
-# Beside the seats:
-COPYING = 0x20  # the giver's logs are short of copies; only the page after `END` says so
-NEW_DISK = 0x40  # it has lost its disk, and some host may have yet to make up a loss
-LOST = 0x80  # it has lost its votes, and has yet to make them up
+LOST = 0x80  # beside the seats: the giver has lost its votes, and has yet to make them up
 
 Winners = list[tuple[bytes, bytes]]
 
@@ -36,22 +31,15 @@ class Page(NamedTuple):
     last: bytes
     blank_seats: int  # a bit for each seat in which its giver may lack winners, and has not caught up
 
-    @property
-    def is_blank(self) -> bool:
-        return bool(self.blank_seats & ~NEW_DISK)
-
 
 class Life(NamedTuple):
     """As `Votes.meet` takes it."""
 
     chain: int
     is_fresh: bool
-    is_whole: bool
 
 
 class Home(Protocol):
-    has_spread: Callable[[], bool]
-
     @property
     def life(self) -> Life: ...
 
@@ -59,8 +47,6 @@ class Home(Protocol):
     def is_caught_up(self) -> bool: ...
 
     def meet(self, host: int, life: Life) -> bool: ...
-
-    def knows_as_voter(self, host: int) -> bool: ...
 
     def winners_for(self, host: int, after: bytes) -> Page | None: ...
 
@@ -85,13 +71,8 @@ class Recall:
         self._givers = {host: _Giver() for host in others if host not in network.retired}
         self._turns = deque(host for host in self._givers if host in partners)
         self._unheard, self._strangers = set(self._givers), set[int]()
-        self._unaware: set[int] = set()  # partners that have answered, and do not know this host as a voter
+        self.lost: frozenset[int] = frozenset()  # those that had lost their votes whenever they were asked
         self._is_wide = False
-        self.has_lost_disk = False  # only the other hosts can tell that from a first launch that is late
-        self.was_loss_open = False  # in an earlier life, or under an earlier roster
-        rack = network.hosts[network.index].rack
-        self._outsiders = [host for host in self._givers if network.hosts[host].rack != rack]
-        self._unmended = deque(self._outsiders)  # not yet heard to have their votes, and to have made up their copies
         self._due_s = clock()
         network.handlers |= {Kind.RECALL: self._asked, Kind.WINNERS: self._answered}
 
@@ -99,21 +80,6 @@ class Recall:
     def is_done(self) -> bool:
         """Whether it has the winners of every host."""
         return not self._unheard
-
-    @property
-    def is_loss_open(self) -> bool:
-        """Whether this host has lost its disk, and another loss would still count as part of that one."""
-        return (self.has_lost_disk or self.was_loss_open) and bool(self._unmended)
-
-    @property
-    def is_loss_within_a_rack(self) -> bool:
-        """Then another rack has a copy of every confirmed reading, and so knows its key."""
-        others = [self._givers[host] for host in self._outsiders]
-        return bool(others) and not any(giver.lacking_seats & NEW_DISK for giver in others)
-
-    def has_lost(self, host: int, seat: int) -> bool:
-        """Whether winners in that seat may have gone with a disk of that host."""
-        return bool(self._givers[host].lacking_seats & LOST) and not self.has_all_of(host, seat)
 
     def has_all_of(self, host: int, seat: int) -> bool:
         """Whether it has every winner that this host ever recorded in that seat."""
@@ -132,20 +98,11 @@ class Recall:
             self._turns = deque(host for host in self._turns if self._is_needed(host, is_behind))
             for _ in range(min(_AT_ONCE, len(self._turns))):
                 self._ask_next()
-            to_tell = self._unaware if self._unaware and self._home.life.is_whole else set()
-            for host in (self._strangers | to_tell).difference(self._turns):
+            for host in self._strangers.difference(self._turns):
                 self._ask(host)
             for host in self._turns:
                 if self._givers[host].life not in (None, self._network.life_of(host)):  # so it took no question
                     self._ask(host)
-            if self.is_loss_open and not is_behind and self._home.has_spread():
-                self._ask_if_mended()
-
-    def _ask_if_mended(self) -> None:
-        """The page after the last has no winners, and still says what its giver lacks."""
-        for _ in range(min(_AT_ONCE, len(self._unmended))):
-            self._network.send(self._unmended[0], Kind.RECALL, _ASKING.pack(END, *self._home.life))
-            self._unmended.rotate(-1)
 
     def _is_needed(self, host: int, is_behind: bool) -> bool:
         """A partner must meet this life even if its winners are not needed, to vouch for the next."""
@@ -172,19 +129,11 @@ class Recall:
         after, *life = _ASKING.unpack(body)
         is_known = self._meet(host, Life(*life))
         if page := self._home.winners_for(host, after):
-            is_voter = self._home.knows_as_voter(host)
-            place = _PLACE.pack(after, page.last, page.blank_seats, is_known, is_voter, *self._home.life)
+            place = _PLACE.pack(after, page.last, page.blank_seats, is_known, *self._home.life)
             self._network.send(host, Kind.WINNERS, place + b"".join(_WINNER.pack(*winner) for winner in page.winners))
 
     def _answered(self, host: int, body: bytes) -> None:
-        after, last, blank_seats, is_known, was_voter, *life = _PLACE.unpack_from(body)
-        self.has_lost_disk |= was_voter and not self._home.life.is_whole
-        if after == END and not blank_seats & (COPYING | LOST) and host in self._unmended:
-            self._unmended.remove(host)
-        if was_voter:
-            self._unaware.discard(host)
-        elif host in self._partners:
-            self._unaware.add(host)
+        after, last, blank_seats, is_known, *life = _PLACE.unpack_from(body)
         self._meet(host, Life(*life))
         giver = self._givers[host]
         if giver.after != after or not self._home.learn(list(_WINNER.iter_unpack(body[_PLACE.size :]))):
@@ -199,5 +148,6 @@ class Recall:
         elif after != END:
             giver.lacking_seats &= giver.blank_seats
             self._unheard.discard(host)
+            self.lost = self.lost | {host} if giver.lacking_seats & LOST else self.lost - {host}
             if host not in self._partners and len(self._turns) > _AT_ONCE:  # so the answers set the pace
                 self._ask_next()

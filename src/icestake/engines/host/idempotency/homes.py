@@ -7,7 +7,7 @@ home each.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from functools import cache
 
 _MOST_HOMES, _FEW_HOMES = 5, 3
@@ -25,6 +25,13 @@ def copysets_of(machines: Machines, host: int) -> list[Machines]:
     """Those that this host's machine is in, by its seat."""
     own = next((place for place, hosts in enumerate(machines) if host in hosts), None)
     return [] if own is None else [_copyset(machines, own - step) for step in _steps(len(machines))]
+
+
+def lacks_most_homes(machines: Machines, gone: Container[int]) -> bool:
+    """Whether these hosts may be most of the homes of some key."""
+    is_gone, steps = [any(host in gone for host in hosts) for hosts in machines], _steps(len(machines))
+    counts = (sum(is_gone[(first + step) % len(machines)] for step in steps) for first in range(len(machines)))
+    return 2 * max(counts) > len(steps)
 
 
 def _copyset(machines: Machines, first: int) -> Machines:

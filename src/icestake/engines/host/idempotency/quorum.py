@@ -9,8 +9,9 @@ One rule holds at every size. A home whose votes may be old abstains until it ha
 of a key's other homes that have caught up. Its votes may be old after a reboot, a lost disk or a retirement, and after
 any restart unless its machine and half the other homes show that they are not.
 Every host that holds a reading knows its key too, so a key outlives all its homes. But if most of them have lost their
-disks together, nothing shows that an unknown key is new, and they abstain until an operator accepts that. The
-client's repeated requests drive the retries.
+disks or were retired, nothing shows that an unknown key is new, and it waits until an operator accepts that. A host
+that is launched late on an empty disk looks the same as one that has lost it, and counts as such. The client's repeated
+requests drive the retries.
 """
 
 import hashlib
@@ -26,8 +27,8 @@ from itertools import islice
 from typing import NamedTuple
 
 from icestake.engines.host.addresses import group
-from icestake.engines.host.idempotency.catch_up import COPYING, END, LOST, NEW_DISK, PAGE, Life, Page, Recall, Winners
-from icestake.engines.host.idempotency.homes import Machines, copysets_of, homes
+from icestake.engines.host.idempotency.catch_up import END, LOST, PAGE, Life, Page, Recall, Winners
+from icestake.engines.host.idempotency.homes import Machines, copysets_of, homes, lacks_most_homes
 from icestake.engines.host.idempotency.store import Places, Votes
 from icestake.engines.host.transport.network import Network
 from icestake.engines.host.transport.packets import Kind
@@ -39,6 +40,7 @@ _SYNC_SHARE = 0.1  # of its time, that a host spends on votes under a flood, sin
 _SYNC_CREDIT_S, _MOST_DELAY_S = 1.0, 0.25  # it saves up that share for so long, and holds a vote back no longer
 _ACCEPTING_S = 5.0  # how long the operator's word waits for this host to hear all others; `unblock` repeats it
 _RESEAL_S = 1.0
+_BLOCKED_S = 5.0  # until then it may only be waiting for the other homes to hear every host too
 _MOST_CLAIMS = 10_000
 _LEARNT_AT_ONCE = _SCANNED_AT_ONCE = 400
 _MESSAGE = struct.Struct("<16s16s16s?")  # digests of the key, the claimed reading and the one voted for; whether it won
@@ -79,24 +81,25 @@ class Keys:
         is_new: bool = True,
         clock: Callable[[], float] = time.monotonic,
         is_in_touch: Callable[[float], bool] = lambda _: True,
-        has_spread: Callable[[], bool] = lambda: True,
     ) -> None:
-        """`is_in_touch` says whether it hears most machines, and has since that time. If not, it may be ousted.
+        """It `is_new` if no earlier life of this host can have voted.
 
-        `has_spread` says whether this host has made up the copies of its logs.
+        `is_in_touch` says whether it hears most machines, and has since that time. If not, it may be ousted.
         """
-        self._network, self._clock, self._is_in_touch, self.has_spread = network, clock, is_in_touch, has_spread
+        self._network, self._clock, self._is_in_touch = network, clock, is_in_touch
         self._is_new = is_new and not (network and network.retired)
         self._index, self._machines = (network.index, group(network.hosts, network.retired)) if network else (0, [[0]])
         self._claims: dict[tuple[bytes, bytes], _Claim] = {}
-        self._votes = Votes(places, self._is_new, network.view if network else 0)
-        self.had_own_disk = self._votes.is_whole  # as it started, and as far as it can tell
+        self._votes = Votes(places, self._is_new, network.view if network else 0, self._machines)
+        self.had_own_disk = self._votes.was_whole
         self._unlearnt: list[Winners] = []  # that the disk would not take
         self._requests: list[_Request] = []  # for this home's votes, since its last sync
         self._cast: dict[bytes, Vote] = {}  # the new votes of the sync in hand
         self._granted: Winners = []  # to this host's clients since then, by other homes
         self._is_sharing, self._sync_due_s = False, -math.inf
         self._is_loss_accepted = self._has_warned = False
+        self._blocked_s = math.inf  # since when
+        self._judged: tuple[frozenset[int], bool] | None = None  # `_lacks_earlier_homes`, for these lost hosts
         self._accepts_until_s = self._reseal_due_s = -math.inf
         self._copysets = copysets_of(self._machines, self._index)
         self._recall = network and self._new_recall(network)
@@ -111,11 +114,11 @@ class Keys:
 
     @property
     def is_blocked(self) -> bool:
-        """Whether it has heard every host, and only `accept_loss` can let it vote on all its keys."""
-        return bool(self._recall and self._recall.is_done) and self._has_lost_votes and not self.is_caught_up
+        """Whether it has long since heard every host, and only `accept_loss` can let it vote on all its keys."""
+        return self._clock() - self._blocked_s >= _BLOCKED_S
 
     def accept_loss(self) -> None:
-        """The operator's word that a key which only lost disks knew is free again. It covers no later loss."""
+        """The operator's word that a key which no living host knows is free again. It covers no later loss."""
         self._accepts_until_s = self._clock() + _ACCEPTING_S
 
     def claim(self, key: str, meaning: object, waiter: Waiter | None = None) -> bool | None:
@@ -176,14 +179,16 @@ class Keys:
             self._votes.reseal()
         if self._recall:
             self._recall.work()
-            self._is_loss_accepted |= self._clock() < self._accepts_until_s and self.is_blocked
-            self._votes.note_loss(self._recall.is_loss_open)
-            if not self._votes.is_caught_up and self.is_caught_up:
+            self._is_loss_accepted |= self._clock() < self._accepts_until_s and self._recall.is_done
+            is_caught_up = self.is_caught_up
+            if is_caught_up and not self._votes.is_caught_up:
                 self._votes.note_caught_up()
                 log.info("this host has learnt the granted keys, and votes on new ones again")
-            if not self._has_warned and self.is_blocked:
-                self._has_warned = True
-                log.warning("other hosts lack their disks too; if new keys go on waiting, see `icestake unblock`")
+            is_stuck = self._recall.is_done and not is_caught_up
+            self._blocked_s = min(self._blocked_s, self._clock()) if is_stuck else math.inf
+            if self.is_blocked and not self._has_warned:
+                log.warning("new keys wait, since most homes of some were lost or retired; see `icestake unblock`")
+            self._has_warned = self.is_blocked
 
     def close(self, is_over: bool = False) -> None:
         self._votes.close(is_over)
@@ -191,13 +196,10 @@ class Keys:
     @property
     def life(self) -> Life:
         has_learnt = not self._recall or self._recall.is_done or all(map(self._has_learnt, self._copysets))
-        return Life(self._votes.chain, not self._votes.is_current or has_learnt, self._votes.is_whole)
+        return Life(self._votes.chain, not self._votes.is_current or has_learnt)
 
     def meet(self, host: int, life: Life) -> bool:
         return self._votes.meet(host, *life)
-
-    def knows_as_voter(self, host: int) -> bool:
-        return host in self._votes.voters
 
     def winners_for(self, host: int, after: bytes) -> Page | None:
         if not (self._has_learnt_all() and self.learn(self._granted)):
@@ -208,13 +210,7 @@ class Keys:
             wanted = [winner for winner in page if host in homes(self._machines, winner[0])]
             last = wanted[PAGE - 1][0] if len(wanted) > PAGE else page[-1][0] if len(page) == _SCANNED_AT_ONCE else END
             blank = (seat for seat, copyset in enumerate(self._copysets) if not self._speaks_for(copyset))
-            is_new_disk = self._has_lost_votes or bool(self._recall and self._recall.is_loss_open)
-            losses = (
-                LOST * self._has_lost_votes
-                | NEW_DISK * is_new_disk
-                | COPYING * (after == END and not self.has_spread())
-            )
-            return Page(wanted[:PAGE], last, sum(1 << seat for seat in blank) | losses)
+            return Page(wanted[:PAGE], last, sum(1 << seat for seat in blank) | LOST * self._has_lost_votes)
         return None
 
     def learn(self, winners: Winners) -> bool:
@@ -230,16 +226,14 @@ class Keys:
         assert self._network
         self._machines, self._is_new = group(self._network.hosts, self._network.retired), False
         self._forget_claims()
-        self._votes.fall_behind(self._network.view)
+        self._votes.fall_behind(self._network.view, self._machines)
+        self._is_loss_accepted, self._accepts_until_s, self._blocked_s, self._judged = False, -math.inf, math.inf, None
         self._copysets = copysets_of(self._machines, self._index)
         self._recall = self._new_recall(self._network)
 
     def _new_recall(self, network: Network) -> Recall:
-        self._votes.voters -= network.retired  # their keys get other homes, so a machine in their place has lost none
         machines = (hosts for copyset in self._copysets for hosts in copyset if self._index not in hosts)
-        recall = Recall(network, self, {host for hosts in machines for host in hosts}, self._clock)
-        recall.was_loss_open = self._votes.is_loss_open
-        return recall
+        return Recall(network, self, {host for hosts in machines for host in hosts}, self._clock)
 
     def _verdict(self, claim: _Claim, reading: bytes) -> bool | None:
         """A refusal too waits until a majority has synced the winner, since only winners outlive a lost disk."""
@@ -254,13 +248,15 @@ class Keys:
     def _has_waited(self, claim: _Claim) -> bool:
         """Call it once the votes so far would settle the claim. Whether the other homes have had their time.
 
-        Silent homes may be across a cut that the lease has outlived. So it then needs later word of most machines.
+        The homes may have been cut off or suspended together, and ousted, under a lease that still seems to hold. So
+        unless those that voted are most of the machines, it also needs later word of most.
         """
         if claim.majority_s is None:
             claim.majority_s = self._clock()
-        if len(claim.votes) == len(claim.homes):
+        have_all_voted = len(claim.votes) == len(claim.homes)
+        if have_all_voted and 2 * len(claim.homes) > len(self._machines):
             return True
-        return claim.asked_s - claim.majority_s >= GRACE_S and self._is_in_touch(claim.majority_s)
+        return (have_all_voted or claim.asked_s - claim.majority_s >= GRACE_S) and self._is_in_touch(claim.majority_s)
 
     def _canvass(self, claim: _Claim, key: bytes, reading: bytes, winner: bytes | None) -> None:
         wanted = Vote(winner or reading, bool(winner))
@@ -334,26 +330,22 @@ class Keys:
         if not (recall := self._recall) or self._is_new or self._has_learnt(copyset):
             return True
         if recall.is_done:
-            return not self._has_lost_most_of(copyset)
+            return self._is_loss_accepted or not (self._has_lost_votes or self._lacks_earlier_homes(recall.lost))
         vouching = sum(all(map(recall.is_known_to, hosts)) for hosts in copyset if self._index not in hosts)
         return self._votes.is_current and 2 * vouching >= len(copyset) - 1
 
     @property
     def _has_lost_votes(self) -> bool:
-        may_have_voted = bool(self._recall and (self._recall.has_lost_disk or not self._recall.is_done))
-        return may_have_voted and not (self._votes.is_whole or self._is_loss_accepted)
+        """It then learns the winners from most of a key's other homes, or from the operator that there are none."""
+        return not (self._votes.is_whole or self._is_loss_accepted)
 
-    def _has_lost_most_of(self, copyset: Machines) -> bool:
-        """Whether this home and others that have lost their votes could have granted a key among themselves."""
-        recall = self._recall
-        assert recall
-        if not self._has_lost_votes or recall.is_loss_within_a_rack:
-            return False
-        lost = sum(
-            self._index in hosts or any(recall.has_lost(host, seat) for host in hosts)
-            for seat, hosts in enumerate(copyset)
-        )
-        return 2 * lost > len(copyset)
+    def _lacks_earlier_homes(self, lost: frozenset[int]) -> bool:
+        """Whether hosts that are retired, or have lost their votes, could have granted a key among themselves."""
+        assert self._network
+        if not self._judged or self._judged[0] != lost:
+            gone = lost | self._network.retired
+            self._judged = lost, any(lacks_most_homes(each, gone) for each in self._votes.earlier_layouts)
+        return bool(self._votes.earlier_layouts) and self._judged[1]
 
     def _has_learnt(self, copyset: Machines) -> bool:
         """Whether it has the winners of some other member of every majority."""

@@ -4,10 +4,11 @@ Each write has a rising stamp, which is also kept in the machine's memory, and i
 with a lower stamp is old. So may be one that was copied into place, which changes its time or its seal's. Only
 the machine's memory shows that a file is *not* old, since a snapshot of the whole disk leaves no trace on it. So after
 a reboot a host has not caught up, whatever its disk looks like. Nor has it once another host is retired, whose keys
-then have new homes.
+then have new homes. So the votes also list the layouts of machines that it has known since it last caught up.
 """
 
 import errno
+import json
 import logging
 import os
 import secrets
@@ -22,6 +23,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from icestake.engines.host.disk_full import with_room
+from icestake.engines.host.idempotency.homes import Machines
 from icestake.files import sync_folder, sync_new_name, write_whole
 from icestake.stake.ledger.disk import DiskDamagedError, DiskError
 from icestake.storage.copies import has_disks
@@ -38,8 +40,7 @@ CREATE TABLE IF NOT EXISTS votes (key BLOB PRIMARY KEY, reading BLOB, has_won IN
 CREATE TABLE IF NOT EXISTS state (one INTEGER PRIMARY KEY, stamp INTEGER, chain INTEGER, seal INTEGER, total INTEGER);
 INSERT INTO state SELECT 1, 0, 0, 0, 0 WHERE NOT EXISTS (SELECT * FROM state);
 CREATE TABLE IF NOT EXISTS chains (host INTEGER PRIMARY KEY, chain INTEGER);
-CREATE TABLE IF NOT EXISTS voters (host INTEGER PRIMARY KEY);
-CREATE TABLE IF NOT EXISTS open_loss (one INTEGER PRIMARY KEY)"""
+CREATE TABLE IF NOT EXISTS layouts (machines TEXT PRIMARY KEY) WITHOUT ROWID"""
 _SAME_TIME_S = 0.1
 _WITNESSED = struct.Struct("<qqq")  # stamp, chain, and the view in which it had caught up
 
@@ -61,8 +62,8 @@ class _State(NamedTuple):
 class Votes:
     """A *chain* is a series of lives on one machine, each of which started on the votes that the last one left."""
 
-    def __init__(self, places: Places, is_new: bool, view: int) -> None:
-        self._view = view
+    def __init__(self, places: Places, is_new: bool, view: int, machines: Machines) -> None:
+        self._view, self._machines = view, machines
         self._folder, self._saved, self._witness = places
         self._db: sqlite3.Connection | None = None
         self._is_new, self._is_failing = is_new, False
@@ -75,17 +76,17 @@ class Votes:
         stamp, chain, witnessed_view = _witnessed(self._witness)
         chain *= witnessed_view == view
         self.is_current = found.stamp >= stamp and found.chain == chain != 0
-        self.is_whole = is_new or self.is_current or (found.stamp >= stamp and found.is_whole)  # as far as it can tell
+        self.was_whole = self.is_current or (found.stamp >= stamp and found.is_whole)  # as far as it can tell
+        self.is_whole = is_new or self.was_whole
         self.chain = chain if self.is_current else 1 + secrets.randbits(62)
         self.is_caught_up = is_new or self.is_current
         self._stamp = max(found.stamp, stamp)
         self._chains: dict[int, int] = {}  # the other hosts'
         self._met: set[int] | None = None  # those whose chains the file lacks; None if its list is not this one
-        self.voters: set[int] = set()  # the other hosts that this one has ever known to be fit to vote
-        self._new_voters: set[int] = set()  # that the file lacks
-        self.is_loss_open = False  # of a disk before this one
+        self.earlier_layouts: list[Machines] = []
+        self._has_new_layouts = True  # that the file lacks
         with self.reading() as opened:
-            self.voters, self.is_loss_open = _voters(opened()), _is_loss_open(opened())
+            self.earlier_layouts = [each for each in _layouts(opened()) if each != machines and not is_new]
             if self.is_current:
                 self._chains = dict(opened().execute("SELECT * FROM chains"))
         self._save(is_last=False)
@@ -94,16 +95,15 @@ class Votes:
     def note_caught_up(self) -> None:
         """It may vote on any key. Only then does its chain begin."""
         self.is_whole = self.is_caught_up = True
+        self.earlier_layouts, self._has_new_layouts = [], True
         self._write()
 
-    def note_loss(self, is_open: bool) -> None:
-        if is_open != self.is_loss_open:
-            self.is_loss_open = is_open
-            self._write()
-
-    def fall_behind(self, view: int) -> None:
+    def fall_behind(self, view: int, machines: Machines) -> None:
         """The keys have other homes now."""
-        self._view, self.is_current, self.is_caught_up = view, False, False
+        self.earlier_layouts = [each for each in (*self.earlier_layouts, self._machines) if each != machines]
+        self._view, self._machines, self.is_current, self.is_caught_up = view, machines, False, False
+        self._has_new_layouts = True
+        self._write()
 
     @contextmanager
     def reading(self) -> Iterator[Callable[[], sqlite3.Connection]]:
@@ -126,24 +126,19 @@ class Votes:
         """As this one last met it. 0 if it cannot vouch for any."""
         return self._chains.get(host, 0)
 
-    def meet(self, host: int, chain: int, is_fresh: bool, is_whole: bool) -> bool:
+    def meet(self, host: int, chain: int, is_fresh: bool) -> bool:
         """Notes another host's life. Whether no life of another chain has come between.
 
         A life `is_fresh` if it does not rely on its chain. One that does is known from an earlier life, or as the
         first that was ever met.
         """
         is_known = is_fresh or self._chains.get(host, chain * self._is_new) == chain
-        if is_new_voter := is_whole and host not in self.voters:
-            self.voters.add(host)
-            self._new_voters.add(host)
         if self._chains.get(host) != chain * is_known:
             self._chains[host] = chain * is_known
             if self._met is not None:
                 self._met.add(host)
             if not self._write():
                 _witness(self._witness, self._stamp, 0, self._view)  # so that the next life does not trust its list
-        elif is_new_voter:
-            self._write()
         return is_known
 
     def reseal(self) -> None:
@@ -170,15 +165,16 @@ class Votes:
         with self.reading() as opened:
             with _transaction(opened()) as db:
                 _put(db, votes)
-                _put_voters(db, self._new_voters)
-                _put_loss(db, self.is_loss_open)
+                if self._has_new_layouts:
+                    db.execute("DELETE FROM layouts")
+                    _put_layouts(db, [*self.earlier_layouts, self._machines])
                 if self._met is None:
                     _put_chains(db, self._chains.items())
                 else:
                     db.executemany("REPLACE INTO chains VALUES (?, ?)", ((h, self._chains[h]) for h in self._met))
                 self._seal = self._seal or (_new_seal(self._folder) if self.is_whole else 0)
                 self._put_state(db, self.chain, self._seal)
-            self._met, self._new_voters = set(), set()
+            self._met, self._has_new_layouts = set(), False
             _witness(self._witness, self._stamp, self.chain * self.is_caught_up, self._view)
             with suppress(OSError):
                 self._written = _versions(self._folder)
@@ -254,10 +250,10 @@ def _as_os_error() -> Iterator[None]:
 
 def _unite(source: sqlite3.Connection, target: sqlite3.Connection, is_newer: bool) -> None:
     _put(target, source.execute("SELECT * FROM votes"))
-    _put_voters(target, _voters(source))
     if is_newer:
         _put_chains(target, source.execute("SELECT * FROM chains"))
-        _put_loss(target, _is_loss_open(source))
+        target.execute("DELETE FROM layouts")
+        _put_layouts(target, _layouts(source))
 
 
 def _put(db: sqlite3.Connection, votes: Iterable[Row]) -> None:
@@ -282,20 +278,12 @@ def _put_chains(db: sqlite3.Connection, chains: Iterable[tuple[int, int]]) -> No
     db.executemany("INSERT INTO chains VALUES (?, ?)", chains)
 
 
-def _voters(db: sqlite3.Connection) -> set[int]:
-    return {host for (host,) in db.execute("SELECT host FROM voters")}
+def _layouts(db: sqlite3.Connection) -> list[Machines]:
+    return [json.loads(text) for (text,) in db.execute("SELECT machines FROM layouts")]
 
 
-def _put_voters(db: sqlite3.Connection, hosts: Iterable[int]) -> None:
-    db.executemany("REPLACE INTO voters VALUES (?)", ((host,) for host in hosts))
-
-
-def _is_loss_open(db: sqlite3.Connection) -> bool:
-    return bool(db.execute("SELECT * FROM open_loss").fetchall())
-
-
-def _put_loss(db: sqlite3.Connection, is_open: bool) -> None:
-    db.execute("INSERT OR IGNORE INTO open_loss VALUES (1)" if is_open else "DELETE FROM open_loss WHERE one")
+def _put_layouts(db: sqlite3.Connection, layouts: Iterable[Machines]) -> None:
+    db.executemany("REPLACE INTO layouts VALUES (?)", ((json.dumps(each),) for each in layouts))
 
 
 def _crc(vote: Row) -> int:
@@ -337,7 +325,7 @@ def _examine(folder: Path) -> _State:
                 _check_total(db)
                 stamp, chain, seal = db.execute("SELECT stamp, chain, seal FROM state").fetchone()
                 dict(db.execute("SELECT host, chain FROM chains"))
-                _voters(db)
+                _layouts(db)
                 if is_copy:
                     db.execute("UPDATE state SET seal = 0")
         if not stamp:  # as release 0.7.0 left it, or not there

@@ -20,6 +20,7 @@ from icestake.engines.host.replication.reconcile import Reconciliation, Source
 from icestake.engines.host.replication.replica import Mirror
 from icestake.engines.host.replication.stores import StakeDisks, scan_record
 from icestake.engines.host.share import Share
+from icestake.engines.host.transport.majority import Majority
 from icestake.engines.host.transport.network import Network
 from icestake.files import listed
 from icestake.record.accounting import recorded_lives
@@ -76,6 +77,7 @@ class Acknowledgements:
             self._release,
             self._restore,
             dict(self._saved.ends),
+            network.clock,
             may_restore=lambda: self._stakes.is_read,
         )
         self._network, self._neighbours_of = network, cache(share.neighbours_of)
@@ -177,7 +179,7 @@ class Acknowledgements:
 
     def is_released(self, reading: Reading) -> bool:
         """Whether a submitted reading that was added may be called acknowledged, once `work` has synced the record."""
-        if (span := self._submitted.get(reading)) and self._mirror and self._mirror.is_well_kept(span):
+        if (span := self._submitted.get(reading)) and self._mirror and self._mirror.has_released(span):
             self._submitted[reading] = span = None
         return reading in self._submitted and not span
 
@@ -186,10 +188,9 @@ class Acknowledgements:
         """This life and other hosts', and how far each has said that its signs go."""
         return [(*name, signed_s) for name, signed_s in self._pulse.signed_s.items()] if self._pulse else []
 
-    def await_others(self, is_in_touch: Callable[[], bool]) -> None:
-        """As `Pulse.await_others`."""
-        if self._pulse:
-            self._pulse.await_others(is_in_touch)
+    def depend_on(self, majority: Majority) -> None:
+        if self._mirror and self._pulse:
+            self._mirror.is_in_touch, majority.on_newcomer = majority.is_held, self._pulse.note_newcomer
 
     def beat(self, reported_s: float) -> None:
         """Takes how far the report in the host's folder goes."""

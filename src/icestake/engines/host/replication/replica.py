@@ -1,8 +1,8 @@
 """Keeps every acknowledged reading on two other machines, since most links have both their ends on one.
 
 A host appends what its stakes acknowledge to a log, and offers that log to two buddies that it can hear. An
-acknowledgement is released, to the record and to clients, once both say that they have synced those very bytes. Fewer
-or closer buddies do only when no other host has answered a search, and for a client never those of one rack alone.
+acknowledgement is released, to the record and to clients, once both say that they have synced those very bytes, and
+only while the host hears most machines. One buddy does only when no other host answers, and one rack alone never does.
 When a host starts a new life, whoever holds its earlier logs offers them back, and their readings return to the stakes.
 While a host is not heard, whoever holds its logs keeps them on other machines in its stead. Those are among a few
 that all holders agree on, since each new holder does the same. Such a stand-in drops its copy once the log's own host
@@ -41,8 +41,7 @@ _RESTORE_AGAIN_S = 2.0
 _LOOK_EVERY_S, _LOOK_BYTES = 1.0, 1 << 16
 _FIRST_LOTS, _LATER_LOTS = 16, 2  # of that size go back to the stakes: before they start, and then at a time
 _SILENT_BEATS = 5
-_UNVOUCHED_SILENCES = 5  # a new keeper has that long to hear the others
-_UNREACHABLE_S = 10.0  # until then a silent host may only have stalled, and a submitted reading waits for it
+_UNREACHABLE_S = 10.0  # until then a silent host may only have stalled, and acknowledgements wait for it
 _FREE_STAND_INS, _MOST_BACKOFF_S = 4, 60.0  # each one beyond those puts off the next by another such silence
 _SPARE_S = 30.0  # a copy that nobody has offered for so long may be spare
 _WANT_AGAIN_S, _WANTS_AT_ONCE = 0.25, 16
@@ -113,7 +112,7 @@ class Mirror:
         self.on_copy: Callable[[Sequence[Ack]], None] = lambda _: None  # gets all that other machines give it
         self.on_loss: Callable[[], None] = lambda: None  # when no other machine has filled a gap in this host's logs
         self.heirs_of: Callable[[int], set[int]] = lambda _: set()  # who else needs a lost host's logs
-        self.is_known = True  # to the other hosts. Until then it releases nothing, and vouches for no copy
+        self.is_in_touch: Callable[[float], bool] = lambda _: True  # with most machines, and since that time
         self._network, self._folder, self._release, self._restore = network, folder, release, restore
         self._keepers: dict[int, Keepers] = {}  # of this host's logs, and of those of each host that is not heard
         self._searches: dict[int, _Search] = {}  # by the same hosts, while a usual keeper fails
@@ -126,7 +125,6 @@ class Mirror:
         self._owed_replies: set[tuple[int, Name]] = set()
         self._copied = 0  # how much of this life's log another machine is known to hold
         self._waiting_s: dict[int, float] = {}  # since when each machine has taken nothing that it was offered
-        self._unvouched_s: dict[int, float] = {}  # since when each has called its copy of this life's log all gap
         self._home_bytes = 0  # this life's log needs no copy until it is longer
         self._damage: dict[Name, _Damage] = {}
         self._idle: dict[Name, _Idle] = {}
@@ -141,7 +139,8 @@ class Mirror:
         self.found = max(
             (each for each in earlier if each[1]), default=(0, 0)
         )  # the newest of those lives, and its size
-        self._trusted: list[int] = []  # the buddies, while they are enough for a client
+        self._buddies: list[int] = []
+        self._chosen_s = -math.inf  # when they were, unless they are the usual ones
         self._restore_s = self._look_s = -math.inf
         self._restore_own(_FIRST_LOTS)
         network.watched.update({host for host, _ in self._logs} - {network.index})
@@ -184,11 +183,6 @@ class Mirror:
         return bool(search and search.short_s is not None and self._clock() - search.short_s >= self._silent_s)
 
     @property
-    def earlier_bytes(self) -> int:
-        """Of the logs of this host's earlier lives."""
-        return self.bytes_of({self._own.host}) - self._own.size
-
-    @property
     def owes_earlier(self) -> bool:
         """Whether some of those are yet to be released."""
         return any(held is not self._own for held, _ in self._unreleased())
@@ -200,11 +194,6 @@ class Mirror:
     def keep_at_home(self) -> None:
         """What this life has logged so far is copied only along with whatever follows."""
         self._home_bytes = self._own.size
-
-    def has_logged(self, entry: Ack) -> bool:
-        """In any life of this host."""
-        own = (held for held in self._logs.values() if held.host == self._own.host)
-        return any(ack_log.encode(entry) in entries for held in own for entries in _lots(held))
 
     def add(self, acks: Sequence[Ack]) -> Span:
         """Returns their place in this life's log."""
@@ -220,11 +209,11 @@ class Mirror:
         except OSError as error:
             self._fail(error)
 
-    def is_well_kept(self, span: Span) -> bool:
-        """Whether these bytes of this life's log are released, and on the machines and racks that a client is owed."""
-        name, (start, end) = (self._own.host, self._own.life), span
-        held = min((self._stream(buddy, name).sound_to(start) for buddy in self._trusted), default=0)
-        return min(held, self.released.get(name, 0)) >= end
+    def has_released(self, span: Span) -> bool:
+        """Takes bytes of this life's log."""
+        start, end = span
+        spans = self.recorded.get((self._own.host, self._own.life), ())
+        return any(first <= start and end <= last for first, last in spans)
 
     def secure(self) -> int:
         """Sends what was added on its way to the buddies, and syncs it here. It is safe once this much is `secured`."""
@@ -252,7 +241,7 @@ class Mirror:
             for host, name in [owed for owed in self._owed_replies if not self._is_mending(owed[1])]:
                 self._owed_replies.remove((host, name))
                 self._logs[name].sync()
-                self._network.send(host, Kind.HAVE, _holding(self._logs[name], self.is_known))
+                self._network.send(host, Kind.HAVE, _holding(self._logs[name]))
         except OSError as error:
             self._fail(error)
         self._release_what_is_kept()
@@ -435,9 +424,13 @@ class Mirror:
         return [(held, start) for held, start in own if start < held.size]
 
     def _release_what_is_kept(self) -> None:
-        buddies = self._settled_keepers(self._network.index)
-        self._trusted = buddies if self._keepers_of(self._network.index).are_enough(buddies, self._may_answer) else []
-        if not (buddies and self.is_known):
+        """Other buddies than the usual may have been chosen behind a cut, so they need later word of most machines."""
+        keepers, buddies = self._keepers_of(self._network.index), self._settled_keepers(self._network.index)
+        if not keepers.are_enough(buddies, self._may_answer):
+            return
+        if buddies != self._buddies:
+            self._buddies, self._chosen_s = buddies, -math.inf if buddies == keepers.usual else self._clock()
+        if not self.is_in_touch(self._chosen_s):
             return
 
         def copies(name: Name) -> list[_Stream]:
@@ -472,10 +465,9 @@ class Mirror:
     def _takers(self, owner: int) -> set[int]:
         """Those to whom its logs are offered: the keepers, and better ones that may take them again."""
         takers = set(self._chosen(owner))
-        for host in [host for host in self._waiting_s | self._unvouched_s if not self._is_taking(host)]:
+        for host in [host for host in self._waiting_s if not self._is_taking(host)]:
             if not self._is_heard(host):
-                self._waiting_s.pop(host, None)
-                self._unvouched_s.pop(host, None)
+                del self._waiting_s[host]
             elif host in self._eligible(owner):
                 takers.add(host)
         self._network.watched.update(takers)
@@ -549,9 +541,7 @@ class Mirror:
         return self._is_heard(host) and self._is_taking(host)
 
     def _is_taking(self, host: int) -> bool:
-        """A machine with a full disk is heard, and stores nothing. One that stays unknown vouches for nothing."""
-        if self._clock() - self._unvouched_s.get(host, math.inf) >= _UNVOUCHED_SILENCES * self._silent_s:
-            return False
+        """A machine with a full disk is heard, and stores nothing."""
         return self._clock() - self._waiting_s.get(host, math.inf) < self._silent_s
 
     def _is_heard(self, host: int) -> bool:
@@ -658,10 +648,6 @@ class Mirror:
             self._waiting_s.pop(host, None)
         if (owner, life) == (self._own.host, self._own.life):
             self._copied = max(self._copied, size)
-            if self.is_known and stream.gaps == [(0, stream.held)]:
-                self._unvouched_s.setdefault(host, self._clock())
-            else:
-                self._unvouched_s.pop(host, None)
 
     def _stream(self, host: int, name: Name) -> _Stream:
         return self._streams.get((host, name)) or self._streams.setdefault((host, name), _Stream())
@@ -669,7 +655,6 @@ class Mirror:
     def _forget(self, host: int) -> None:
         """A host in a new life may have lost its disk, so it is offered everything again."""
         self._streams = {key: stream for key, stream in self._streams.items() if key[0] != host}
-        self._unvouched_s.pop(host, None)
         self._waiting_s.pop(host, None)
 
     def _log(self, name: Name) -> AckLog:
@@ -698,12 +683,9 @@ def _lots(held: AckLog) -> Iterator[bytes]:
         yield entries
 
 
-def _holding(held: AckLog, may_vouch: bool) -> bytes:
-    """How far this copy of a log goes, and its gaps. If there are too many for a packet, the last ones count as one.
-
-    One that is not vouched for is called all gap, so that its sender goes on asking, and is slow to seek a stand-in.
-    """
-    gaps = sorted(held.gaps.items()) if may_vouch else [(0, held.size)]
+def _holding(held: AckLog) -> bytes:
+    """How far this copy of a log goes, and its gaps. If there are too many for a packet, the last ones count as one."""
+    gaps = sorted(held.gaps.items())
     if len(gaps) > _MOST_GAPS:
         gaps[_MOST_GAPS - 1 :] = [(gaps[_MOST_GAPS - 1][0], gaps[-1][1])]
     return _PLACE.pack(held.host, held.life, held.size) + b"".join(_GAP.pack(*gap) for gap in gaps)

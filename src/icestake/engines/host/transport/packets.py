@@ -6,7 +6,7 @@ import struct
 from enum import IntEnum
 from typing import NamedTuple
 
-VERSION = 4
+VERSION = 5
 PACKET_BYTES = 1400  # leaves room in a 1,500-byte MTU for IP, UDP and a tunnel
 _TAG_BYTES = 12
 _HEADER = struct.Struct("<BBHQQQQ")  # version, then a `Packet` without its body

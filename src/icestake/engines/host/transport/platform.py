@@ -43,8 +43,13 @@ def listen(address: Address) -> socket.socket:
     return end
 
 
+def since_boot_s() -> float:
+    """Unlike `time.monotonic`, it goes on while the machine is suspended, so no lease outlives a suspend."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
 class Platform(NamedTuple):
-    clock: Callable[[], float] = time.monotonic
+    clock: Callable[[], float] = since_boot_s
     time_ns: Callable[[], int] = time.time_ns
     ips_of: Callable[[str], tuple[str, ...]] = ips_of
     listen: Callable[[Address], socket.socket] = listen
