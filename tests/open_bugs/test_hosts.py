@@ -11,8 +11,7 @@ from icestake.engines.host import client
 from icestake.errors import noted_in
 from icestake.record.whole import open_record
 from tests.engines.host.idempotency.test_quorum import World
-from tests.engines.host.support import Fleet, acks, answer, estimates, eventually, fleet, line
-from tests.engines.host.test_batteries import energy
+from tests.engines.host.support import Fleet, answer, estimates, eventually, fleet, line
 from tests.open_bugs.marks import expect_failure
 from tests.record.promises.test_durable import restored_with_a_point
 from tests.record.test_accounting import ALL, RACK, Hosts
@@ -48,20 +47,6 @@ def test_a_record_opens_again_once_its_host_has_restarted_beside_a_damaged_part(
     assert not refusals
 
 
-def test_a_host_that_lost_both_its_folders_leaves_a_flat_stake_off(tmp_path, request):
-    with fleet(tmp_path, write(tmp_path, line(4), duration_s=864_000, power={"gps_mw": 1e7}), 2, 300) as hosts:
-        answer(run := hosts.runs[0], "s1")
-        eventually(lambda: any(row["wh"] >= 80 for row in energy(run, "s0")))
-        hosts.hosts[0].kill()
-        for folder in (run, hosts.data[0]):
-            shutil.rmtree(folder)
-        hosts.start(0)
-        answer(run, "s1", answer(run, "s1")["t_s"] + 300)
-        hosts.stop()
-    expect_failure(request, "no other machine keeps what a battery has given")
-    assert not estimates(run)["s0"]
-
-
 def test_a_collection_frees_room_in_a_hosts_log(tmp_path, request):
     def copies():
         return sum(b"first tape" in path.read_bytes() for path in tmp_path.glob("data?/*/mirror/*"))
@@ -92,25 +77,6 @@ def test_check_judges_a_folder_that_was_restored_from_a_backup(tmp_path, request
     verdict = restored_with_a_point(tmp_path, 9).check().promises["durable"]
     expect_failure(request, "the traffic after the backup is lost, and a normal point's count rests on it")
     assert verdict.is_whole
-
-
-@pytest.mark.parametrize("count", [1, 2])
-def test_a_restarted_host_hands_out_no_row_of_a_field_log_again(tmp_path, request, count):
-    """The double cannot tell a row that it holds, like a stake that has lost it and now dates it otherwise."""
-    (tmp_path / "field.csv").write_text("t_s,a,b,range_m\n0,s0,s1,40")
-    with fleet(tmp_path, write(tmp_path, line(2), readings="field.csv", duration_s=864_000), count, 600) as hosts:
-        answer(hosts.runs[0], "s1")
-        eventually(lambda: acks(*hosts.runs))
-        index = min(range(count), key=lambda index: len(acks(hosts.runs[index])))
-        hosts.hosts[index].kill()
-        wakes = len(estimates(hosts.runs[index])[f"s{index}"])
-        hosts.start(index)
-        answer(hosts.runs[index], f"s{index}")
-        eventually(lambda: len(estimates(hosts.runs[index])[f"s{index}"]) > wakes + 80)
-        hosts.stop()
-    if count > 1:
-        expect_failure(request, "only the host of the end that acknowledged a row knows that it was used")
-    assert len({row["reading"] for row in acks(*hosts.runs)}) == 1
 
 
 @pytest.mark.parametrize(("has_log", "is_lost"), [(False, True), (True, False), (True, True)])

@@ -12,7 +12,7 @@ from functools import partial
 from ipaddress import ip_address
 from pathlib import Path
 
-from icestake.engines.host import saved_data
+from icestake.engines.host import saved_data, system
 from icestake.engines.host.addresses import Address
 from icestake.engines.host.capacity import check_capacity
 from icestake.engines.host.channel import Loop
@@ -34,14 +34,28 @@ from icestake.record.machines import FOLDER as REPORTS
 from icestake.record.parts import close_lists
 from icestake.storage.copies import DISKS, LOGS, disk_folder
 from icestake.storage.seal import sealed
+from icestake.storage.sqlite import disk_path
 from icestake.world.run_folder import start_run
-from icestake.world.run_lock import sole_use
+from icestake.world.run_lock import is_in_use, sole_use
 from icestake.world.scenario import Scenario, load_scenario
 from icestake.world.schedule import SLOTS
 
 log = logging.getLogger(__name__)
 
 _BEAT_S = (0.02, 1.0)
+# SQLite's write-ahead log needs all its users on one machine: https://sqlite.org/wal.html
+_NETWORK_FILE_SYSTEMS = (
+    "nfs",
+    "nfs4",
+    "cifs",
+    "smb3",
+    "lustre",
+    "gpfs",
+    "beegfs",
+    "ceph",
+    "fuse.glusterfs",
+    "fuse.sshfs",
+)
 
 
 def run_processes(
@@ -127,6 +141,11 @@ def _run(share: Share) -> None:
             close_lists(out)
             data = share.data and _data_folder(share, share.data)
             disks = with_room.from_files(partial(disk_folder, out, f"host{share.index}", data))
+            if share.hosts and (kind := system.file_system(disks)) in _NETWORK_FILE_SYSTEMS:
+                raise UserError(
+                    f"{disks} is on a network file system ({kind}), where a reader on another machine can damage the "
+                    "stakes' SQLite files. Give --data a folder on a local disk; if those files exist, move them to one"
+                )
             if disks != out / DISKS:
                 advice = f"to try a copy of its run on disks of its own, remove {out / DISKS}/host{share.index}.folder"
                 with_room(lambda: locks.enter_context(sole_use(disks, advice)))
@@ -177,9 +196,22 @@ def _data_folder(share: Share, data: Path) -> Path:
             folder.symlink_to(earlier.name)
         return earlier
     if share.is_rejoining and not (share.out / DISKS).exists():
-        for other in listed(data, f"icestake-*-host{share.index}"):
-            log.warning("%s is not known to be of this run. If it is, stop, and link %s to it", other, folder)
+        others = listed(data, f"icestake-*-host{share.index}")
+        of_other_runs = {other.resolve() for other in others if other.is_symlink() or is_in_use(other)}
+        for other in (other for other in others if other.resolve() not in of_other_runs):
+            if _may_hold_disks(share, other):
+                raise UserError(
+                    f"{other} has disks of this host's stakes from after --start-at, and may be this run's under an "
+                    f"earlier hosts file. If it is, run `ln -s {other.name} {folder}`; if not, move it out of {data}"
+                )
     return folder
+
+
+def _may_hold_disks(share: Share, folder: Path) -> bool:
+    """Whether any of this host's stakes has written there since the run began."""
+    names = {disk_path(folder, share.scenario.stakes.ids[row]).name for row in share.rows}
+    parts = (path for path in listed(folder, "*") if path.name.removesuffix("-wal") in names)
+    return any(path.stat().st_mtime >= (share.start_at or 0.0) for path in parts)
 
 
 def _run_key(share: Share, scenario: object) -> bytes:

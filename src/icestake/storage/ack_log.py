@@ -58,10 +58,12 @@ class Sign(IntEnum):
     HEARD = 5  # a host that it deals with, and the life in which it has heard that one
     KNOWN = 6  # only release 0.10.0 wrote it
     RECORDED = 7  # an earlier life, and how far the record had that one which is now wholly in its host's logs
+    DRAWN = 8  # a stake's row, the watt-hours that its battery has given, and as text its whole account
+    USED = 9  # the place of a field log's row that has been handed out
 
 
-def sign(kind: Sign, t_s: float, subject: int = 0, value: float = 0.0) -> Ack:
-    return Ack(t_s, _NOTE, Reading(subject, kind, value, value))
+def sign(kind: Sign, t_s: float, subject: int = 0, value: float = 0.0, text: str = "") -> Ack:
+    return Ack(t_s, _NOTE, Reading(subject, kind, value, value, text))
 
 
 def is_note(entry: Ack) -> bool:

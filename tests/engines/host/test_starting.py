@@ -1,16 +1,21 @@
 """What a host refuses to start on, and which disks it takes."""
 
+import os
 import shutil
+import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
 from icestake.engines import processes
+from icestake.engines.host import system
 from icestake.engines.host.addresses import Address
 from icestake.engines.host.share import Share
 from icestake.engines.host.transport import platform
 from icestake.errors import UserError
 from icestake.storage.copies import disk_folder
+from icestake.storage.sqlite import disk_path
 from tests.engines.host.support import PATIENCE_S, answer, eventually, fleet, line
 from tests.world.support import make, write
 
@@ -49,6 +54,34 @@ def test_a_data_folder_that_0_9_0_named_is_found_without_the_run_and_then_under_
         assert disk_folder(share.out, "host0", processes._data_folder(share, tmp_path)).resolve() == old.resolve()
     old.rmdir()
     assert disk_folder(now.out, "host0", processes._data_folder(now, tmp_path)).is_dir()
+
+
+@pytest.mark.parametrize("whose", ["this run's", "an earlier run's", "another host's stakes", "a linked run's"])
+def test_a_data_folder_that_0_9_0_named_under_another_hosts_file_is_not_passed_over(tmp_path, whose):
+    share = Share(make(tmp_path, line(2)), tmp_path / "lost", 30.0, time.time() - 100, [Address("now", 1)])
+    (old := tmp_path / "icestake-0123456789ab-host0").mkdir()
+    (disk := disk_path(old, "other" if whose == "another host's stakes" else "s1")).touch()
+    if whose == "an earlier run's":
+        os.utime(disk, (0, share.start_at - 1))
+    elif whose == "a linked run's":
+        (tmp_path / "icestake-ba9876543210-host0").symlink_to(old.name)
+    if whose != "this run's":
+        assert not processes._data_folder(share, tmp_path).exists()
+        return
+    with pytest.raises(UserError, match="may be this run's") as refusal:
+        processes._data_folder(share, tmp_path)
+    subprocess.run(str(refusal.value).split("`")[1].split(), check=True)
+    assert processes._data_folder(share, tmp_path).resolve() == old
+
+
+@pytest.mark.parametrize("data", [None, "shared"])
+def test_a_host_keeps_no_disks_on_a_network_file_system(tmp_path, monkeypatch, data):
+    assert system.file_system(Path("/proc/self")) == "proc"
+    monkeypatch.setattr(system, "file_system", lambda _: "nfs4")
+    with pytest.raises(UserError, match=r"network file system \(nfs4\).* --data"):
+        scenario, hosts = make(tmp_path, line(2)), [Address("localhost", 1)]
+        processes.run_host(scenario, tmp_path / "run", hosts, 0, time.time(), 30, data and tmp_path / data)
+    assert not list(tmp_path.rglob("*.sqlite"))
 
 
 def test_a_host_on_a_copy_of_a_run_leaves_the_disks_of_the_live_one_alone(tmp_path):

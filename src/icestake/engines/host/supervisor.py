@@ -35,6 +35,7 @@ from icestake.record.reader import Record
 from icestake.stake.hazard_map.grid import Chart
 from icestake.stake.ports import Reading
 from icestake.storage.ack_log import Ack
+from icestake.world.energy import Accounts
 from icestake.world.schedule import SLOTS, step_start_s
 
 log = logging.getLogger(__name__)
@@ -68,6 +69,12 @@ class _Emulator:
     def sent(self, acks: list[Row], messages: list[tuple[int, bytes]]) -> None:
         self._boss.unsorted_acks += acks
         self._boss.unposted += messages
+
+    def drew(self, accounts: Accounts) -> None:
+        self._boss.acks.spent.draw(accounts)
+
+    def used(self, t_s: float, rows: list[int]) -> None:
+        self._boss.acks.spent.use(t_s, rows)
 
     def reported(self, counts: dict[str, int], usage: Usage) -> None:
         self._boss.health.reports[self._number] = counts, usage
@@ -195,6 +202,8 @@ class Supervisor:
     def _boot(self, last_published_s: float | None) -> None:
         self._serve_until_idle()
         self._is_warm = True
+        if self._share.scenario.hardware.power and not self.desk.had_own_disk:
+            self._await_log()
         slot_s = step_start_s(1, self._share.scenario.round_s)
         earliest_step = 0 if last_published_s is None else math.floor(last_published_s / slot_s) + 1
         self._first_step = self._pace.join(earliest_step)
@@ -202,8 +211,9 @@ class Supervisor:
             log.warning("the run ended before this host started; saving its record and disks")
         elif self._first_step:
             log.warning("joining the run in round %d", self._first_step // SLOTS)
+        may_have_run, drawn = self._share.is_rejoining or last_published_s is not None, self.acks.spent.accounts
         for emulator in self._emulators:
-            emulator.order("prepare", self._first_step, self._share.is_rejoining or last_published_s is not None)
+            emulator.order("prepare", self._first_step, may_have_run, drawn)
         self._serve_until_idle()
         self._pace.start(time.time())
         self.health.start(wait_s := max(self._pace.wait_s(time.time()), 0.0))
@@ -211,6 +221,15 @@ class Supervisor:
             for emulator in self._emulators:
                 emulator.channel.send("practise", time.monotonic() + wait_s - _SETTLING_S)
         self.desk.closed_because = ""
+
+    def _await_log(self) -> None:
+        """Only that says which batteries are flat."""
+        if not self.acks.has_its_log_back:
+            log.warning("the stakes start once another host has given this one's log back")
+            self.desk.closed_because = "the stakes start once another host has given their host's log back"
+        while not self.acks.has_its_log_back and self._share.age_s(self._share.scenario.duration_s) < 0:
+            self._serve(_POLL_S)
+        self.acks.recall_spent()
 
     def _run_steps(self) -> None:
         pace, report_s, look_s = self._pace, time.monotonic() + 1.0, 0.0
@@ -234,8 +253,10 @@ class Supervisor:
                     continue
                 if not self._is_caught_up and self.acks.has_all_to_be_had(self.desk.had_own_disk):
                     self._is_caught_up = True
+                    if self._share.scenario.readings is not None and not self.desk.had_own_disk:
+                        self.acks.recall_spent()
                     for emulator in self._emulators:
-                        emulator.channel.send("caught_up")
+                        emulator.channel.send("caught_up", self.acks.spent.rows)
                 if (now_s := time.monotonic()) >= look_s:
                     look_s = now_s + _LOOK_EVERY_S
                     saved_data.look_after(self._share.out, self._disks)

@@ -140,6 +140,14 @@ def private_spans() -> Iterator[tuple[int, int]]:
             yield int(first, 16), int(end, 16)
 
 
+def file_system(path: Path) -> str:
+    """The kind that it is on, such as `ext4`. Empty if no mount has its device."""
+    device = path.stat().st_dev
+    mounts = (line.split() for line in Path("/proc/self/mountinfo").read_text(errors="replace").splitlines())
+    kinds = {words[2]: words[words.index("-") + 1] for words in mounts}
+    return kinds.get(f"{os.major(device)}:{os.minor(device)}", "")
+
+
 def kib_field(path: str, name: str) -> int:
     """A line such as `Pss: 12 kB` of a file under /proc, in bytes."""
     return 1024 * int(Path(path).read_bytes().partition(f"\n{name}:".encode())[2].split()[0])

@@ -13,7 +13,7 @@ from icestake.record.handhelds import HandheldLog
 from icestake.record.writer import RecordWriter
 from icestake.world.emulator import Emulator, Wakes
 from icestake.world.schedule import SLOTS
-from icestake.world.transmissions import HEADER, Transmissions
+from icestake.world.transmissions import HEADER, NO_READING, Transmissions
 
 _NOBODY = -1
 _ROOM_BYTES = WHOLE_BYTES - len(Transmissions.from_bytes([]).to_bytes())
@@ -29,11 +29,13 @@ class Air:
         self._ids = share.scenario.stakes.ids
         self._silent_hosts: Sequence[int] = ()
         self._unrouted: list[bytes] = []
+        self._used_rows: set[int] = set()
 
     def wake(self, step: int, heard: list[bytes], silent_hosts: Sequence[int]) -> Wakes:
         self._silent_hosts = silent_hosts
         sent = Transmissions.from_bytes(heard)
         self.world.hear(sent)
+        self._note_rows(sent)
         oldest_s = (step / SLOTS - STALE_ROUNDS) * self._share.scenario.round_s
         fresh = sent.take(sent.headers["start_s"] >= oldest_s)
         self._unrouted += [each.to_bytes() for each in self.handhelds.step(step, fresh)]
@@ -55,12 +57,22 @@ class Air:
         self._queue(np.array(rows), np.array(t_s), payloads)
         self._record.commit()
         sent = Transmissions.from_bytes(self._unrouted)
+        self._note_rows(sent)
         own, self._unrouted = [(self._number, message) for message in self._unrouted], []
         return own + [
             (owner, piece.to_bytes())
             for owner, part in self.world.route(sent).items()
             for piece in ([part] if owner < self._share.emulators else _packet_sized(part))
         ]
+
+    def take_used_rows(self) -> list[int]:
+        """Those of a field log that either end of a link is known to have taken, since the last call."""
+        used, self._used_rows = sorted(self._used_rows), set()
+        return used
+
+    def _note_rows(self, sent: Transmissions) -> None:
+        if self._share.scenario.readings is not None:
+            self._used_rows |= set(sent.headers["reading"].tolist()) - {NO_READING}
 
     def _queue(self, rows: np.ndarray, t_s: np.ndarray, payloads: Sequence[list[bytes]]) -> None:
         traffic, sent = self.world.send(rows, t_s, payloads)

@@ -20,11 +20,9 @@ from icestake.engines.host import channel, system
 from icestake.engines.host.channel import Channel, Loop
 from icestake.engines.host.disk_full import with_room
 from icestake.engines.host.emulation.air import Air
-from icestake.engines.host.emulation.battery_notes import BatteryNotes
 from icestake.engines.host.emulation.collection import Crew
 from icestake.engines.host.emulation.stake_handle import Row, StakeHandle
 from icestake.engines.host.emulation.turns import GLANCE_S, Turns
-from icestake.engines.host.emulation.used_rows import used_rows
 from icestake.engines.host.forkserver.zygote import Nursery
 from icestake.engines.host.health import Usage
 from icestake.engines.host.pace import STALE_ROUNDS
@@ -44,7 +42,7 @@ from icestake.world.schedule import SLOTS, step_start_s
 
 _LEAST_PATIENCE_S = 0.25
 _LONG_PATIENCE_S = 5.0  # when no clock is waiting
-_ACCOUNT_ROUNDS = 10  # between rows of energy/, which are all that a restarted host knows of its batteries
+_ACCOUNT_ROUNDS = 10  # between rows of energy/, from which a restarted host takes up its batteries
 
 
 class EmulatorProcess:
@@ -69,7 +67,6 @@ class EmulatorProcess:
         self._events = deque(lifecycle.events(scenario, rows))
         self.crew = Crew(share, self._name, self.warn)
         self.backhaul = Backhaul(scenario, share.out, share.ids)
-        self._battery_notes = BatteryNotes(disks, self._name, rows.tolist())
         self._visits = deque(scenario.visits)
         self._after_crew: Callable[[], None] | None = None  # the step that waits for a scenario's collection
         self._step_s = 0.0
@@ -100,13 +97,13 @@ class EmulatorProcess:
         self._record.close()
         self._air.handhelds.close()
 
-    def prepare(self, step: int, may_have_run: bool) -> None:
+    def prepare(self, step: int, may_have_run: bool, logged: Accounts) -> None:
         """Boots the stakes that run at the start of this step, the first of this life."""
         self._step_s = step_start_s(step, self._round_s)
         self.world.join(self._step_s)
         if step:
             self._recall_alarms()
-        self._recall_batteries()
+        self._recall_batteries(logged)
         self._visits = deque(visit for visit in self._visits if visit.step >= step)
         if may_have_run:  # an earlier life of this host may have told those stakes of their planting
             told_s, events = self._step_s + self._round_s, self._events
@@ -122,9 +119,9 @@ class EmulatorProcess:
         self.report()
         self._await((member for member in self._members.values() if member.pid), _LONG_PATIENCE_S)
 
-    def caught_up(self) -> None:
+    def caught_up(self, used_rows: list[int]) -> None:
         """All the readings of earlier lives have been sent to the stakes, which take them by their next wakes."""
-        self.world.mark_used(used_rows(self._share, self._step_s))
+        self.world.mark_used(np.array(used_rows, int))
         self.world.release_rows(self._step_s + 2 * self._round_s)
 
     def practise(self, until_s: float) -> None:
@@ -301,12 +298,12 @@ class EmulatorProcess:
 
     def _log_energy(self) -> None:
         for accounts in self.world.batteries.take_accounts() if self.world.batteries else ():
-            self._battery_notes.add(accounts)
-            self._battery_notes.save()
+            self._supervisor.send("drew", accounts)
             self._record.energy(accounts, self._share.scenario.stakes.ids)
             self._record.commit()
 
-    def _recall_batteries(self) -> None:
+    def _recall_batteries(self, logged: Accounts) -> None:
+        """Each goes on from the log or from energy/, whichever shows more drawn."""
         if not (batteries := self.world.batteries):
             return
         batteries.log_every_s = min(batteries.log_every_s, _ACCOUNT_ROUNDS * self._round_s)
@@ -314,12 +311,16 @@ class EmulatorProcess:
             return
         scenario, drawn = self._share.scenario, None
         try:
-            if drawn := read_drawn(Record(self._share.out, scenario.stakes.ids), scenario):
-                self._battery_notes.add(Accounts(*(column[np.isfinite(drawn.last.t_s)] for column in drawn.last)))
+            drawn = read_drawn(Record(self._share.out, scenario.stakes.ids), scenario)
         except UserError as error:
-            self.warn(f"the batteries go on from what is noted beside the disks: {error}")
-        if len((last := self._battery_notes.last).rows) and (power := scenario.hardware.power):
-            batteries.resume(last, self._step_s)
+            self.warn(f"the batteries go on from the host's log: {error}")
+        known = Accounts(*map(np.concatenate, zip(drawn.last, logged, strict=True))) if drawn else logged
+        places = np.flatnonzero(np.isfinite(known.t_s) & np.isin(known.rows, self.world.rows))
+        places = places[np.argsort(-known.wh[places], kind="stable")]
+        places = places[np.unique(known.rows[places], return_index=True)[1]]
+        if len(places) and (power := scenario.hardware.power):
+            batteries.resume(last := Accounts(*(column[places] for column in known)), self._step_s)
+            self._supervisor.send("drew", last)
             is_lacking = ~(drawn.last.t_s[last.rows] >= last.t_s) if drawn else np.ones(len(last.rows), bool)
             self._record.energy(Accounts(*(column[is_lacking] for column in last)), scenario.stakes.ids)
             for row in last.rows[last.wh >= power.battery_wh].tolist():
@@ -373,6 +374,8 @@ class EmulatorProcess:
             self.world.allow(np.array([*self._allowed], int), [*self._allowed.values()])
             self._allowed.clear()
             messages = self._air.send(rows, times_s, payloads)
+            if used_rows := self._air.take_used_rows():
+                self._supervisor.send("used", self._step_s, used_rows)
             self._supervisor.send("sent", self._acks, messages)
             for answer in self._answers:
                 self._supervisor.send(*answer)

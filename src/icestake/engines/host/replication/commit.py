@@ -18,6 +18,7 @@ from icestake.engines.host.replication.catch_up import CatchUp
 from icestake.engines.host.replication.pulse import Pulse
 from icestake.engines.host.replication.reconcile import Reconciliation, Source
 from icestake.engines.host.replication.replica import Mirror
+from icestake.engines.host.replication.spent import Spent
 from icestake.engines.host.replication.stores import StakeDisks, scan_record
 from icestake.engines.host.share import Share
 from icestake.engines.host.transport.majority import Majority
@@ -30,7 +31,7 @@ from icestake.record.writer import SAME_ROWS, RecordWriter, name_of
 from icestake.stake.ledger.disk import DERIVED_ID, reading_id, stem_of
 from icestake.stake.ports import Reading
 from icestake.storage.ack_log import Ack
-from icestake.storage.copies import LOGS
+from icestake.storage.copies import DISKS, LOGS
 from icestake.storage.releases import FILE as RELEASED_FILE
 from icestake.storage.releases import Releases, Span, load_releases, save_releases
 from icestake.storage.salvage import named_owner, salvage
@@ -80,6 +81,7 @@ class Acknowledgements:
             network.clock,
             may_restore=lambda: self._stakes.is_read,
         )
+        self.spent = Spent((share.out / DISKS, disks), share.scenario.hardware.power, self._log_signs)
         self._network, self._neighbours_of = network, cache(share.neighbours_of)
         self._inherited_bytes = 0  # of retired hosts' logs, as the last reconciliation began
         self._reconciliation = self._reconcile()
@@ -133,6 +135,19 @@ class Acknowledgements:
         if not (self._mirror and self._catch_up):
             return True
         return not (self.is_catching_up or self._mirror.usual_keepers() & self._catch_up.awaited)
+
+    @property
+    def has_its_log_back(self) -> bool:
+        """From both usual keepers, or from one if the other stays silent."""
+        if not (self._mirror and self._catch_up):
+            return True
+        usual, awaited = self._mirror.usual_keepers(), self._catch_up.awaited
+        return not usual & awaited or (not self._awaits_logs and bool(usual - awaited))
+
+    def recall_spent(self) -> None:
+        """For a host that may have lost its folders."""
+        if self._mirror:
+            self.spent.unite(self._mirror.own_signs())
 
     @property
     def is_short_of_keepers(self) -> bool:
@@ -245,6 +260,10 @@ class Acknowledgements:
         self._stakes.close()
         if self._mirror:
             self._mirror.close()
+
+    def _log_signs(self, signs: Sequence[Ack]) -> None:
+        if self._mirror:
+            self._mirror.add(signs)
 
     def _reconcile_some(self) -> None:
         if self.is_busy and not self._is_starting:

@@ -295,6 +295,11 @@ class Mirror:
         """What any host has acknowledged, as far as this machine has their logs."""
         return (ack for held in self._logs.values() for _, acks in held.pieces(only_keyed=only_keyed) for ack in acks)
 
+    def own_signs(self) -> Iterator[Ack]:
+        """Of all this host's lives."""
+        lots = (entries for held in self._logs.values() if held.host == self._own.host for entries in _lots(held))
+        return (entry for entries in lots for _, entry in ack_log.decode(entries) if ack_log.is_note(entry))
+
     def bytes_of(self, hosts: Container[int]) -> int:
         return sum(held.size for held in self._logs.values() if held.host in hosts)
 
