@@ -11,7 +11,7 @@ from tests.storage.test_sqlite import some
 
 
 def test_a_synced_reading_outlives_a_power_cut_that_spoils_32_kib(tmp_path, request):
-    """On a host's disk, which has no twin."""
+    """On the disks of `icestake run`, which have no twins."""
     (live := tmp_path / "live").mkdir()
     with closing(SqliteDisk(disk_path(live, "own"))) as disk:
         for number in range(1, 9):

@@ -17,9 +17,10 @@ from icestake.engines.device.upkeep import first_listener, put_back
 from icestake.stake.ledger.disk import Changes, DiskError, Entry
 from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.ports import Reading
-from icestake.storage.card import CardDisk
+from icestake.storage.card import CardDisk, LoneHostDisk
 from icestake.storage.fetched_disk import read_fetched
-from icestake.storage.sqlite import SqliteDisk, disk_path, read_disk, read_entries
+from icestake.storage.salvage import salvage
+from icestake.storage.sqlite import SqliteDisk, disk_path, image_of, put_image, read_disk, read_entries
 from icestake.storage.twin import MARGIN_BYTES, read_twin
 from tests.office import desk as desks
 from tests.stake.ledger.net import Net
@@ -158,3 +159,23 @@ def test_import_takes_a_twin_with_its_disk_and_names_one_that_is_alone(tmp_path)
     assert twin_of(path).exists() and desk.take("data").exit_code == 0 and desk.held() == desks.values(desks.READINGS)
     path.unlink()
     assert str(twin_of(path)) in desk.take("data").output
+
+
+@pytest.mark.parametrize("spoilt", [["-wal"], ["", "-wal"], ["-twin"]], ids=str)
+def test_a_lone_hosts_reading_outlives_a_power_cut_that_spoils_32_kib(tmp_path, spoilt):
+    (live := tmp_path / "live").mkdir()
+    with closing(LoneHostDisk(disk_path(live, "own"))) as disk:
+        for reading in READINGS:
+            disk.commit(Changes(add=[reading]))
+        ends = {"-wal": log_end(disk.path), "": 7 * BLOCK_BYTES, "-twin": MARGIN_BYTES + BLOCK_BYTES}
+        copy = copy_of(disk.path, tmp_path / "cut")
+        put_image(saved := tmp_path / disk.path.name, image_of(disk.path))
+    assert not read_fetched(saved).problem
+    for ending in spoilt:
+        for block in range(8):
+            spoil_block(f"{copy}{ending}", ends[ending] - block * BLOCK_BYTES, b"\xff")
+    assert sorted(salvage(copy)[0]) == sorted(READINGS)
+    with closing(LoneHostDisk(copy)) as disk:
+        Ledger(disk.owner, disk, 60.0, 600.0)
+        disk.commit(Changes(evidence_s=600.0))
+    assert sorted(read_disk(copy)) == sorted(READINGS)

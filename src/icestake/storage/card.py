@@ -46,3 +46,13 @@ class CardDisk(SqliteDisk):
     def _as_it_stands(self, entry: Entry) -> Row:
         near = self.log(entry.peer, int(entry.reading.t_s), int(entry.reading.t_s))
         return next(((each, True) for each in near if each.reading[:5] == entry.reading[:5]), (entry, False))
+
+
+class LoneHostDisk(CardDisk):
+    """No other machine mirrors a lone host's readings, so its stakes keep twins too."""
+
+    def __init__(self, path: Path | str) -> None:
+        super().__init__(Path(path), b"")
+        self._is_closing = True  # so it never claims to need its log, which a host leaves behind when it saves a disk
+        with suppress(DiskError):  # the stake reports a failing disk, and sets a damaged one aside
+            self.recover()

@@ -10,8 +10,18 @@ from icestake.errors import UserError
 from icestake.files import listed, readable_bytes
 from icestake.stake.ledger.disk import DiskDamagedError, DiskError, Entry, each_once
 from icestake.stake.ports import Reading
-from icestake.storage import wal
-from icestake.storage.sqlite import DAMAGED, REPLACED, SUFFIX, owner_of, read_disk, read_entries, sound_entries
+from icestake.storage import twin, wal
+from icestake.storage.sqlite import (
+    COMMITS_SLOT,
+    DAMAGED,
+    REPLACED,
+    SUFFIX,
+    owner_of,
+    read_disk,
+    read_entries,
+    read_slot,
+    sound_entries,
+)
 
 _WHY = "|".join(map(re.escape, (DAMAGED, REPLACED)))
 DISK_NAME = re.compile(rf"(?P<disk>.*-[0-9a-f]{{12}}{re.escape(SUFFIX)})(?P<aside>(\.\d+)?(?P<why>{_WHY}))?")
@@ -40,7 +50,16 @@ def entries_in(folder: Path) -> Iterator[tuple[int, list[Entry]]]:
 
 
 def salvage(path: Path) -> tuple[list[Reading], str | None]:
-    """The readings, and why there may have been more."""
+    """The readings, and why there may have been more. A lone host's twin adds the commits that the file has lost."""
+    readings, problem = _salvage(path)
+    if (second := log_of(path, twin.ENDING)).exists():
+        kept = twin.read_twin(second, -1 if problem else int.from_bytes(read_slot(path, COMMITS_SLOT)))
+        if not kept.survey:  # a real stake's may be of another survey, which `fetched_disk` can tell
+            readings = list(dict.fromkeys([*readings, *each_once(kept.held, named_owner(path) or 0)]))
+    return readings, problem
+
+
+def _salvage(path: Path) -> tuple[list[Reading], str | None]:
     match = DISK_NAME.fullmatch(path.name)
     assert match
     owner, log = owner_of(match["disk"]), log_of(path)

@@ -10,12 +10,15 @@ import pytest
 
 from icestake.engines.host.pace import Pace
 from icestake.record.check import check_runs
+from icestake.record.machines import reports_in
 from icestake.record.writer import RecordWriter
 from icestake.stake.ports import Sleep
 from icestake.world.draws import stake_keys
 from icestake.world.schedule import SLOTS, step_start_s
 from icestake.world.wakeups import Wakeups
+from tests.engines.host.support import answer, eventually, fleet, frozen, line
 from tests.record.planted import Planted, disc
+from tests.world.support import write
 
 STAKES, ROUNDS, ROUND_S = 40, 40, 60.0
 SLEEPS = {  # when a stake that woke at `t_s` asks to wake next
@@ -67,3 +70,15 @@ def silent_stakes(folder, seed, sleep):
 @pytest.mark.parametrize("waking", SLEEPS)
 def test_stalls_in_quick_succession_leave_no_gap_that_the_host_does_not_report(tmp_path, waking):
     assert [seed for seed in range(40) if silent_stakes(tmp_path / str(seed), seed, SLEEPS[waking])] == []
+
+
+def test_a_host_that_is_killed_just_after_a_stall_has_reported_it(tmp_path):
+    with fleet(tmp_path, write(tmp_path, line(2), duration_s=864_000), 1, 300) as hosts:
+        answer(run := hosts.runs[0], "s0")
+        for _ in range(3):
+            with frozen(hosts.hosts[0]):
+                frozen_s = hosts.now_s()
+                eventually(lambda since_s=frozen_s: hosts.now_s() > since_s + 300)
+            answer(run, "s0", frozen_s + 300)
+            with frozen(hosts.hosts[0]):
+                assert any(end_s > frozen_s + 150 for report in reports_in(run) for _, end_s in report["skips_s"])

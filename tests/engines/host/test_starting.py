@@ -87,6 +87,7 @@ def test_a_host_keeps_no_disks_on_a_network_file_system(tmp_path, monkeypatch, d
 def test_a_host_on_a_copy_of_a_run_leaves_the_disks_of_the_live_one_alone(tmp_path):
     with fleet(tmp_path, write(tmp_path / "s", line(2), duration_s=600_000), 1, 240) as hosts:
         answer(live := hosts.runs[0], "s0")
+        eventually(lambda: list(hosts.data[0].glob("*/*.sqlite-twin")))  # a lone host's stakes keep them
         for name in ("scenario", "disks"):
             shutil.copytree(live / name, tmp_path / "trial" / name)
         shutil.copy(live / "run.json", tmp_path / "trial")

@@ -117,7 +117,7 @@ class Supervisor:
         self._pace = Pace(share, self.health.counts)
         self._emulators: list[_Emulator] = []
         self._addresses = share.scenario.addresses.tolist()
-        self._first_step = 0
+        self._first_step = self._skipped_rounds = 0
         self._is_warm = self._is_caught_up = False
 
     def run(self, connect: Callable[[Loop, Health], Network | None]) -> None:
@@ -251,6 +251,10 @@ class Supervisor:
                 if not (due := pace.take(time.time())):
                     self._serve(pace.wait_s(time.time()))
                     continue
+                if self._skipped_rounds != self.health.counts["skipped_rounds"]:  # no gap may outlast word of its cause
+                    self._skipped_rounds = self.health.counts["skipped_rounds"]
+                    self._write_health()
+                    self.health.finish()
                 if not self._is_caught_up and self.acks.has_all_to_be_had(self.desk.had_own_disk):
                     self._is_caught_up = True
                     if self._share.scenario.readings is not None and not self.desk.had_own_disk:

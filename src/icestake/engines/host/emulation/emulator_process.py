@@ -52,7 +52,7 @@ class EmulatorProcess:
         scenario = share.scenario
         self.loop, self.nursery = Loop(), nursery
         self.counts: Counter[str] = Counter()
-        self.ended_cpu_s = 0.0
+        self.ended_cpu_s, self.has_twins = 0.0, len(share.hosts) == 1
         self._share, self._name, self._round_s = share, f"host{share.index}-{number}", scenario.round_s
         self._record = Recorder(share.out, self._name, share.emulators, share.host_count)
         self.alarms = AlarmLog(self._record, share.ids)

@@ -53,6 +53,7 @@ class Home(Protocol):
     backhaul: Backhaul
     counts: Counter[str]
     ended_cpu_s: float
+    has_twins: bool
 
     @property
     def crew(self) -> Collector: ...
@@ -123,7 +124,7 @@ class StakeHandle:
         self._channel = Channel(self._home.loop, end, self)
         self._home.alarms.restart(self.id)
         config, self.is_untold = replace(self._config, just_planted=self.is_untold), False
-        self._channel.send("boot", config, str(self.path), self._tell(t_s))
+        self._channel.send("boot", config, str(self.path), self._tell(t_s), self._home.has_twins)
         self._booted_s = self._told_s
 
     def kill(self) -> int:

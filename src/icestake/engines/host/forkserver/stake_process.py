@@ -18,6 +18,7 @@ from icestake.engines.script import Script
 from icestake.errors import LaterError, UserError
 from icestake.stake.ledger.disk import DiskError
 from icestake.stake.ports import Fix, Gauges, Reading, StakeConfig, address, frames_of
+from icestake.storage.card import LoneHostDisk
 from icestake.storage.sqlite import SqliteDisk
 
 Row = tuple[Any, ...]
@@ -59,9 +60,10 @@ class StakeProcess:
         while self._put_off and not self._is_ranging:
             self.handle(self._put_off.pop(0))
 
-    def boot(self, config: StakeConfig, path: str, now_s: float) -> None:
+    def boot(self, config: StakeConfig, path: str, now_s: float, has_twin: bool = False) -> None:
         system.set_name(f"stake {config.id}")
-        self._disk, self._has_battery = self._open_disk(path), bool(config.sheet.power)
+        self._disk = LoneHostDisk(path) if has_twin else self._open_disk(path)
+        self._has_battery = bool(config.sheet.power)
         self._stake = self._make_stake(config, self._disk, now_s)
         self._send("booted")
 
