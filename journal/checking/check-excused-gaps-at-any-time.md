@@ -17,6 +17,6 @@ A report times its newest 1,000 skips, and joins older ones, where the count sti
 
 I first ended each span at the step on which the host lands. That named 2 of 40 sound runs of sleeping stakes: a wake that a skip passed over is made up during that step, and can fall just after its `next_s`. The span now includes that step.
 
-The one gap that a host left when it was killed after a stall, among 1,000 hosts, remains unexplained.
+The one gap that a host left when it was killed after a stall has [its own entry](../hosts/a-skip-was-reported-too-late.md).
 
 **Tests:** the last three of `tests/record/test_gaps.py`, and `tests/engines/host/test_skips.py`. **Cost:** a script that checks one machine's folder alone now gets exit 2.

@@ -2,7 +2,7 @@
 
 Entry: new
 
-This narrows K113, which stays open.
+This narrowed K113. [A later design](empty-disks-count-as-lost.md) replaced these rules.
 
 **Found by** an independent tester (a model). Three of a key's five homes granted it while two were away, and then lost their disks. The key was granted to a second reading.
 

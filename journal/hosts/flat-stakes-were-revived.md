@@ -10,6 +10,6 @@ Entry: new
 
 **Cost.** One more small synced file for each emulator every ten rounds, on batteries alone.
 
-**Left.** A machine that loses both folders still revives them. That needs the rows in the mirrored log, and stakes that wait for it before they boot.
+**Left.** A machine that loses both folders still revives them. [The mirrored log](what-the-world-used-up.md) has since replaced these files.
 
 **Test.** `test_a_host_whose_folder_is_lost_or_damaged_leaves_a_flat_stake_off`.

@@ -12,11 +12,9 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 
 | row | bug | test | not shown |
 | --- | --- | --- | --- |
-| K110's rest | a host's drive that spoils more | `test_copies` | |
+| K110's rest | a drive that spoils more, under `run` | `test_copies` | |
 | K101's rest | a late refill of all neighbours | `though_its_links_have_got_worse` | |
 | K104's, K105's rest | few copies of a dead stake's readings | `survivor_and_its_keeper` | scarce and jammed radios; no room for spares |
-| K102's rest | cut-off hosts acknowledge | `nothing_that_they_alone_hold` | |
-| K102's rest | a backup from the last 5 s hides a loss | `backups_do_not_hide_what_a_host` | a backup from during a cut |
 | K4 | slow crevasses | `a_short_slow_crevasse_is_found`, `between_them_shrinks_as_much`, `five_gaps_side_by_side` | |
 | K6's rest | a late `cut` under heavy loss | none | |
 | K8's, K111's rest | the office's lease | `nothing_arrives_from_its_banks` | an overloaded gateway |
@@ -43,13 +41,11 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K25's, K118's rest | misdated readings | none | |
 | P94 | an age that errs old | `not_much_too_old` | |
 | new | one id in two lives; a falling epoch | `test_lost_disk_and_clock` | |
-| K113 | one key, two readings | `all_who_recorded_it_lost_their_disks`, `the_other_was_retired` | |
 | K36, K121 | unnamed surveys, in hand-written or older files | `another_ranging_address` | |
 | K27's rest | false crevasses at brinks, behind groups and on rough ice | none | |
 | the rest of page-4 and page-5 | rates, false lines | none | |
 | K24 | no `lost` | `vanishes_from_a_crowd` | five together |
-| K124 | a host without its folder | `a_replacement_repeats_no_row`, `lost_both_its_folders` | |
-| K128's rest | a log's row under two ids | `no_row_of_a_field_log_again` | real stakes |
+| K124 | a host without its folder | `a_replacement_repeats_no_row` | |
 | K122 | `plan` is too hopeful | `foresees_its_stakes_own_share` | |
 | K127's rest | a mistyped position; a scenario's own outline | `mistyped_to_500_m`, `nothing_tells_apart` | |
 | new | a field log's clear ground; a slab that tilts | `a_field_logs_last_row`, `a_slab_that_tilts` | |

@@ -208,6 +208,7 @@ def test_a_reading_that_was_answered_as_its_host_died_is_acknowledged(tmp_path, 
             shutil.rmtree(three.data[1])
         three.start(1)
         answer(three.runs[1], "s5", after_s=answer(three.runs[1], "s5")["t_s"] + 15 * ROUND_S)
+        eventually(lambda: any(ack["reading"] == name for ack in acks(*three.runs)))
         three.stop()
     assert_durable(three.runs, [ack for ack in acks(*three.runs) if ack["reading"] == name])
 

@@ -58,6 +58,7 @@ def test_new_machines_take_the_places_of_a_dead_host_and_a_retired_one_and_the_o
         assert replace(run, *(f"{index}={address}" for index, address in addresses.items()), "--switched-off")[0] == 0
         for index, stake in ((2, "s4"), (3, "s6")):
             eventually(lambda: (stake, f"on {index}") in held([hosts.runs[index]], [stake]))  # noqa: B023
+        client.unblock(run)  # two empty disks are most homes of some keys
         client.submit(run, "s5", "s6", 40.0, "new", 120)
         with pytest.raises(UserError, match="already names another reading"):
             client.submit(run, "s6", "s7", 41.0, "on 0", 120)

@@ -82,6 +82,6 @@ def test_readings_exits_1_without_the_ousted_hosts_folders(folders, tmp_path):
 
 def test_an_id_names_one_measured_reading(folders, tmp_path):
     present, ousted = folders
-    result, listed = readings(present + ousted, tmp_path / "all.csv")
+    _, listed = readings(present + ousted, tmp_path / "all.csv")
     assert len(dict(listed)) == len(listed)
-    assert "had the id of another" in result.output
+    assert len({name.partition("@")[0] for name, _ in listed}) < len(listed)  # some differ in their ranges alone

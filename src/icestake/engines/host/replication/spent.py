@@ -54,7 +54,7 @@ class Spent:
         return [subject for subject, kind in self._signs if kind == Sign.USED]
 
     def draw(self, accounts: Accounts) -> None:
-        numbers = np.column_stack([accounts.listened_s, accounts.parts_wh]).astype("<f8")
+        numbers = np.ascontiguousarray(np.column_stack([accounts.listened_s, accounts.parts_wh]), "<f8")
         columns = accounts.t_s.tolist(), accounts.rows.tolist(), accounts.wh.tolist(), map(base64.b64encode, numbers)
         self._add(sign(Sign.DRAWN, t_s, row, wh, text.decode()) for t_s, row, wh, text in zip(*columns, strict=True))
 

@@ -1,0 +1,13 @@
+# A host's skip was reported too late
+
+Entry: K125
+
+**Found by** an independent tester (a model), [in a record](../checking/the-promises-of-0.9.0.md) that lacked one row. Its host had been stalling, and was killed 5 s later. Its last count of skipped rounds was from before the gap.
+
+**Cause.** A host wrote its report every 5 s, in the background, while its stakes published at once. So a kill could leave rows from after a skip, and no word of the skip. That record is gone, so this is an inference from its description. The test reproduces that state.
+
+**Fix.** A host that has skipped rounds syncs its report before it runs the next step. That costs a report for each skip, and skips are at least a round apart.
+
+Stakes that miss single wakes are still counted with the next report, so `check` still allows for a killed host's last 20 s.
+
+**Test.** `killed_just_after_a_stall`.
