@@ -408,7 +408,8 @@ class DisplacementMonitor:
             old = max(neighbours.round - OPEN_ROUNDS, SILENT_ROUNDS)  # a new life may be of a moved stake
             accusers = [peer for peer in broken if peer.met <= old and peer not in self._met]
             is_sure = len(accusers) >= max(FOOTHOLDS, holding + silent + 1)  # silent ones may hold
-            hops = WARNING_HOPS * (len(self._sound - broken.keys()) >= COMPANIONS and not self._is_slight(silent))
+            companions = holding if silent > len(broken) else len(self._sound - broken.keys())  # ranged yet or not
+            hops = WARNING_HOPS * (companions >= COMPANIONS and not self._is_slight(silent))
             least_m = median([abs(broken[peer][1]) for peer in accusers] or [0.0])
             return self._verdict(hops, is_sure, least_m)
         is_due = 3 * changed >= holding and neighbours.round >= self._doubted + FRESH_ROUNDS
