@@ -30,8 +30,19 @@ def parse_date(text: str) -> datetime:
 @click.option("--no-secret", is_flag=True, help="Sign no frames. Stakes then believe any radio in range.")
 @click.option("--head-start", is_flag=True, help="Stakes are switched on an hour before the start, or get --planted.")
 @click.option("--suspend", type=shlex.split, metavar="COMMAND", help="Suspends the computer of a stake on a battery.")
+@click.option(
+    "--marks",
+    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    help="The crew's fixes of GPS stakes that stand already, as for `icestake mark --from`.",
+)
 def command(
-    scenario: str, out: Path, start: datetime | None, no_secret: bool, head_start: bool, **devices: object
+    scenario: str,
+    out: Path,
+    start: datetime | None,
+    no_secret: bool,
+    head_start: bool,
+    marks: Path | None,
+    **devices: object,
 ) -> None:
     """Write the file of every real stake, a handheld's file, a manifest and the planting waypoints."""
     from icestake.fleet.provision import provision
@@ -41,12 +52,14 @@ def command(
         raise click.UsageError("give only one of --secret and --no-secret")
     loaded = load_scenario(scenario)
     given = {key: name for key, name in devices.items() if name is not None}
-    provision(loaded, out, start, given, not no_secret, head_start)
+    provision(loaded, out, start, given, not no_secret, head_start, marks)
     click.echo(f"Wrote ID/stake.toml for {len(loaded.stakes):,} stakes in {out}, with:")
     click.echo("  manifest.csv and planting.gpx  in the order of planting, receivers first")
     click.echo("  handheld.toml and ground.json  for each team's handheld")
     click.echo("  scenario.toml                  the survey as its stakes are told it, for the office")
     click.echo("  office.key                     signs changes of settings; keep it safe, and off the stakes")
+    if not marks:
+        click.echo("As you plant each GPS stake, enter your own receiver's fix of it with `icestake mark`.")
     if not (no_secret or devices["secret"]):
         click.echo("The stakes' and the handhelds' files hold the secret that signs their frames. Do not publish them.")
     if loaded.sheet.power and not devices["suspend"]:

@@ -143,6 +143,7 @@ def _as_text(report: Mapping[str, Any], ids: Mapping[int, str]) -> str:
     alarms = [f"{each['kind']} about {ids.get(int(each['about'], 16), each['about'])}" for each in report["alarms"]]
     lines.append(f"alarms    {'; '.join(alarms) or 'none'}")
     lines += [f"{role:<10}{state}" for role, state in report["devices"].items()]
+    lines += [f"mark      {report['mark']}"] if "mark" in report else []
     lines.append(f"sent      {report['bytes_last_hour']:,} bytes in the last hour")
     if battery := report.get("battery"):
         lines.append(f"battery   {_battery_text(battery)}")

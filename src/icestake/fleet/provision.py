@@ -20,6 +20,7 @@ from scipy.spatial import cKDTree
 from tqdm import tqdm
 
 from icestake.engines.device.config import config_text, load_config, shared_settings
+from icestake.engines.device.mark import MarkTable
 from icestake.engines.device.vetting import is_remote
 from icestake.errors import UserError
 from icestake.field.fitness import refuse_to_plant
@@ -31,6 +32,7 @@ from icestake.field.plan.folder import NO_SPEED
 from icestake.field.plan.terrain import read_terrain
 from icestake.files import write_whole
 from icestake.fleet.folder_names import folder_name
+from icestake.fleet.marks import read_marks, write_marks
 from icestake.fleet.rounds import refuse_short_rounds
 from icestake.office.authority import KEY_FILE
 from icestake.stake.ports import address
@@ -53,6 +55,7 @@ def provision(
     devices: Devices | None = None,
     is_signed: bool = True,
     head_start: bool = False,
+    marks: Path | None = None,
 ) -> None:
     """`devices` holds keys of `[devices]` for all stakes, but `gps` and `uplink` go only to those that have one.
 
@@ -85,11 +88,22 @@ def provision(
         fleet.write_stakes(devices_of, head_start)
         sample = load_config(fleet.folder / folder_name(scenario.stakes.ids[0], fleet.scenario) / STAKE_FILE)
         refuse_short_rounds(sample.told, scenario.stakes.xy, scenario.name)
+        if marks:
+            mark_fleet(fleet.folder, read_marks(marks), marks)
         fleet.write_waypoints()
         ports = {"radio": "/dev/ttyUSB0", "gps": "/dev/ttyACM0"}
         fleet.write_handheld(
             "handheld", ports | {key: given[key] for key in (*ports, "secret", "private_link") if key in given}
         )
+
+
+def mark_fleet(folder: Path, marks: Mapping[str, MarkTable], source: object) -> int:
+    """Writes marks into the files of a fleet's GPS stakes. Returns how many."""
+    scenario = load_scenario(folder / SCENARIO_FILE, as_run=True)
+    stakes = scenario.stakes
+    if strays := [name for name in marks if name not in stakes.index or not stakes.gps[stakes.index[name]]]:
+        raise UserError(f"{source}: the fleet has no GPS stake {strays[0]!r}; remove or rename that mark")
+    return len(write_marks({folder / folder_name(name, scenario) / STAKE_FILE: mark for name, mark in marks.items()}))
 
 
 @contextmanager

@@ -5,15 +5,20 @@ import math
 import time
 from collections.abc import Callable
 from contextlib import ExitStack, closing
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
+
+import numpy as np
 
 from icestake.engines.air.ports import LOOPBACK, RadioPort, SensorPort
 from icestake.engines.air.server import AirServer, Kit, Team
+from icestake.engines.device.mark import MarkTable
 from icestake.errors import UserError
 from icestake.field.survey import time_text
 from icestake.fleet.folder_names import folder_name
-from icestake.fleet.provision import HANDHELD_FILE, STAKE_FILE, Devices, new_fleet
+from icestake.fleet.provision import HANDHELD_FILE, STAKE_FILE, Devices, mark_fleet, new_fleet
+from icestake.world.datum import from_degrees
+from icestake.world.instruments import marks
 from icestake.world.scenario import SCENARIO_FILE, Scenario, load_scenario
 
 AIR_FILE, PLACE_FILE = "air.json", "at.txt"
@@ -84,11 +89,22 @@ def _write(scenario: Scenario, out: Path, speedup: float, radios: list[RadioPort
     start = datetime.fromtimestamp(math.ceil(time.time()) + LEAD_S, UTC)
     with new_fleet(scenario, out, start) as fleet:
         fleet.write_stakes(devices_of)
+        mark_fleet(fleet.folder, _marks(fleet.scenario, start), scenario.name)
         for row, table in enumerate(scenario.handhelds, len(scenario.stakes)):
             fleet.write_handheld(table.id, devices_of(row), name := folder_name(table.id, scenario))
             (fleet.folder / name / PLACE_FILE).write_text(f"{table.x},{table.y}\n")
         state = {"scenario": scenario.essence, "speedup": speedup, "ports": [radio.number for radio in radios]}
         (fleet.folder / AIR_FILE).write_text(json.dumps(state) + "\n")
+
+
+def _marks(scenario: Scenario, start: datetime) -> dict[str, MarkTable]:
+    """The emulated crew's."""
+    project, tables = from_degrees(str(scenario.crs), scenario.box).transform, {}
+    for name, mark in zip(scenario.stakes.ids, marks(scenario, np.arange(len(scenario.stakes))), strict=True):
+        if mark:
+            longitude, latitude = project(mark.x, mark.y, direction="INVERSE")
+            tables[name] = MarkTable(latitude=latitude, longitude=longitude, time=start + timedelta(seconds=mark.t_s))
+    return tables
 
 
 def _take_up(scenario: Scenario, out: Path, speedup: float | None, stack: ExitStack) -> tuple[float, list[RadioPort]]:

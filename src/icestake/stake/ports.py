@@ -131,6 +131,12 @@ class Mark(NamedTuple):
     y: float
 
 
+class MarkFinding(NamedTuple):
+    has_fix: bool
+    is_proven: bool  # the receiver's track began on a mark
+    miss: complex  # the least error of its fixes, east and north, while the mark refutes them
+
+
 @dataclass(frozen=True)
 class StakeConfig:
     """All that a stake is told."""

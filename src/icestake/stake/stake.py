@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from dataclasses import replace
 
 from icestake.stake.bootstrap.anchors import Anchors
 from icestake.stake.bp.belief import Belief
@@ -12,7 +13,7 @@ from icestake.stake.integrity.displacement import Move
 from icestake.stake.ledger.disk import Disk
 from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS
 from icestake.stake.model import model_of
-from icestake.stake.ports import Explanation, Fix, Frame, Gauges, Output, Reading, Sleep, StakeConfig, address
+from icestake.stake.ports import Explanation, Fix, Frame, Gauges, Mark, Output, Reading, Sleep, StakeConfig, address
 from icestake.stake.radio.bucket import first_time_s
 from icestake.stake.radio.duplicates import Duplicates
 from icestake.stake.radio.neighbours import Neighbours
@@ -164,6 +165,11 @@ class Stake:
 
     def collected(self, mark: bytes) -> bool:
         return self.life.ledger.collected(mark)
+
+    def take_mark(self, mark: Mark) -> None:
+        """Takes a new mark from the crew, between wakes."""
+        self._lasting = replace(self._lasting[0], mark=mark), *self._lasting[1:]
+        self.anchors.station.take_mark(mark)
 
     def take_receipts(self, codes: Sequence[bytes]) -> None:
         self._reporter.take_receipts(codes)

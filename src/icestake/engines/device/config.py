@@ -13,6 +13,7 @@ import numpy as np
 import tomli_w
 from pydantic import Field, field_validator, model_validator
 
+from icestake.engines.device.mark import MarkTable
 from icestake.engines.secret import LEAST_BYTES, SIGNATURE_BYTES, read_secret
 from icestake.errors import UserError
 from icestake.stake.ports import StakeConfig, address
@@ -100,6 +101,7 @@ class StakeFile(Table):
     # tell each stake. See journal/radio/the-head-start-rests-on-the-word-of-planting.md.
     head_start: bool = False
     devices: Devices
+    mark: MarkTable | None = None
     radio: RadioTable = RadioTable()
     ranging: RangingTable = Field(default=RangingTable(), validate_default=True)
     gps: GpsTable = GpsTable()
@@ -218,6 +220,10 @@ def config_of(file: StakeFile, path: Path) -> Config:
     if file.devices.uplink:
         refuse_small_frames(sheet.radio, path)
         told = dataclasses.replace(told, is_gateway=True)
+    try:
+        told = dataclasses.replace(told, mark=file.mark.told(file.crs, told.box, file.start) if file.mark else None)
+    except UserError as error:
+        raise UserError(f"{path}: {error}") from error
     devices = file.devices.model_copy(update=whole)
     return Config(told, file.crs, file.start, devices, file.survey, file.office_key, file.secret, file.unsigned)
 

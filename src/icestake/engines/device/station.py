@@ -38,7 +38,7 @@ from icestake.office.spool import RECEIPTS_FOLDER
 from icestake.stake.clock import logbook
 from icestake.stake.clock.slew import QUEUE_S
 from icestake.stake.ledger.disk import DiskError
-from icestake.stake.ports import DAY_S, Frame, Gauges, Pattern, Relaying, Sleep, StakeLike
+from icestake.stake.ports import DAY_S, Frame, Gauges, Mark, MarkFinding, Pattern, Relaying, Sleep, StakeLike
 from icestake.stake.radio.bucket import WINDOW_S
 from icestake.world.dozing import check_sleep
 
@@ -100,6 +100,7 @@ def _run_until_changed(updates: Updates, clock: Clock, publish: Publish | None, 
             station.follow(updates, (stake := Stake(told, disk, now_s)).lend)
             radio.dating = Dating(stake.clock, stake.seed, station.booted_s)
             station.is_proven = lambda: stake.clock.is_proven
+            station.check_marks(stake.take_mark, lambda: stake.anchors.station.mark_finding)
             return stake
 
         station.live(make_stake, publish)
@@ -135,6 +136,10 @@ class Station:
         self._syncs, power = 0, config.told.sheet.power
         self._battery = Battery(power, config.told, receiver is not None) if power else None
         self._status.battery = self._report_battery
+        self._take_mark: Callable[[Mark], None] = lambda _: None
+
+    def check_marks(self, take: Callable[[Mark], None], finding: Callable[[], MarkFinding]) -> None:
+        self._take_mark, self._status.mark_finding = take, finding
 
     def follow(self, updates: Updates, pay: Callable[[int], bool]) -> None:
         """`live` then returns when the fleet's settings change. `pay` takes bytes out of the stake's budget."""
@@ -283,6 +288,11 @@ class Station:
         match request:
             case {"do": "status"}:
                 return self._status.report()
+            case {"do": "mark", "mark": [float(t_s), float(x), float(y)]} if self._receiver:
+                self._take_mark(Mark(t_s, x, y))
+                self._status.has_mark = True
+                self._rest.rouse(self._clock.timer_s())
+                return self._status.mark_report()
             case {"do": "hand_over"}:
                 with suppress(DiskError):
                     readings, mark = self._stake.uncollected()

@@ -9,8 +9,9 @@ from icestake.engines.device.altimeter import Altimeter
 from icestake.engines.device.clock import Clock
 from icestake.engines.device.config import Config
 from icestake.engines.device.gps import Receiver
+from icestake.engines.device.mark import finding_text
 from icestake.engines.device.radio import HOUR_S, Radio
-from icestake.stake.ports import DAY_S, Estimate, Output, address
+from icestake.stake.ports import DAY_S, Estimate, MarkFinding, Output, address
 
 _MUTE_ROUNDS = 2.5
 _MISSED_FIXES = 2.5
@@ -35,6 +36,9 @@ class Status:
         self._altimeter = altimeter
         self._ports |= {"altimeter": altimeter.port} if altimeter else {}
         self._problems: dict[str, str | None] = {}
+        self.has_mark = config.told.mark is not None
+        self.mark_finding = lambda: MarkFinding(False, False, 0j)
+        self._is_refuted = False
         self.battery: Callable[[], dict[str, Any]] = dict
         self.updates: Callable[[], dict[str, Any]] = dict  # its release and settings
 
@@ -47,6 +51,9 @@ class Status:
             (self._alarms.add if raised else self._alarms.discard)((about, kind))
             whom = "itself" if about == address(self._told.id) else f"{about:012x}"
             log.warning("%s the %s alarm about %s", "raised" if raised else "cleared", kind, whom)
+        if self._receiver and bool((finding := self.mark_finding()).miss) != self._is_refuted:
+            self._is_refuted = bool(finding.miss)
+            log.warning("the mark %s", finding_text(finding, self.has_mark))
         if timer_s >= self._logged_s + HOUR_S:
             self._logged_s, now = timer_s, self._carried(output.estimate)
             log.info("at %.2f, %.2f, within %.2f m", now["x"], now["y"], now["reach_m"])
@@ -74,9 +81,16 @@ class Status:
             "bytes_last_hour": self._radio.meter.used_bytes(self._clock.timer_s()),
             "uncollected_share": 1.0 if math.isinf(self._fill) else self._fill,
             "is_unable": math.isinf(self._fill),
+            **self.mark_report(),
             **self.battery(),
             **self.updates(),
         }
+
+    def mark_report(self) -> dict[str, Any]:
+        finding = self.mark_finding()
+        return (
+            {"mark": finding_text(finding, self.has_mark), "is_refuted": bool(finding.miss)} if self._receiver else {}
+        )
 
     def _device_problems(self) -> dict[str, str | None]:
         timer_s, radio, receiver = self._clock.timer_s(), self._radio, self._receiver

@@ -278,7 +278,8 @@ class FaultState:
         self._jump *= excluded
         self._was_sound |= test.has_waited and witnesses > WITNESSES and test.wrong < CLEARED
         is_settled = self._jump or self._mark.miss or self._beacons.are_witnesses_proven
-        error_m = test.offset_m if test.is_disputed else abs(test.error) * (excluded and not self._was_sound)
+        may_be_right = test.receiver.is_proven or not self._was_sound
+        error_m = test.offset_m if test.is_disputed else abs(test.error) * (excluded and may_be_right)
         self.unsettled_m = 0.0 if is_settled else error_m
         self.verdict = Verdict.of(self.is_witnessed, excluded, doubt_m, test.is_disputed)
 

@@ -22,12 +22,20 @@ class MarkCheck:
         self.miss = 0j  # the least error of the current track, while the mark refutes it
         self.is_sure = False  # that was no noise, so the track stays refuted when the ice has outrun the mark
         self._track: Receiver | None = None
+        self.misdated_s = 0.0  # by which the receiver's own time and the stake's differ. Either may be right
+
+    def take(self, mark: Mark) -> None:
+        """The crew has marked the stake again."""
+        self._mark, self._track = mark, None
+
+    def _drift_m(self, mark: Mark, t_s: float) -> float:
+        return self._model.bound_m_per_s * (abs(t_s - mark.t_s) + self.misdated_s)
 
     def is_fresh(self, t_s: float) -> bool:
         """Whether it can prove a fix of that time. One that is vaguer than the stake's own fixes is outrun sooner."""
         gps = self._model.sheet.gps
         vague_m = GATE * max(gps.mark_sigma_m - math.hypot(gps.sigma_m, gps.bias_sigma_m), 0.0)
-        return self._mark is not None and self._model.bound_m_per_s * abs(t_s - self._mark.t_s) + vague_m <= OUTRUN_M
+        return self._mark is not None and self._drift_m(self._mark, t_s) + vague_m <= OUTRUN_M
 
     def void(self) -> None:
         """The mark has served, or the stake has left it in some way that the speed bound does not allow for."""
@@ -44,9 +52,10 @@ class MarkCheck:
         gps, (t_s, place, _, noise_m, _) = self._model.sheet.gps, receiver.track(receiver.fixed_s)
         error, is_fresh = place - complex(self._mark.x, self._mark.y), self.is_fresh(t_s)
         sigma_m = math.hypot(noise_m, gps.bias_sigma_m, gps.mark_sigma_m)
-        least_m = abs(error) - self._model.bound_m_per_s * abs(t_s - self._mark.t_s)
+        least_m = abs(error) - self._drift_m(self._mark, t_s)
         if least_m > GATE * sigma_m:
-            self.miss, self.is_sure = error * least_m / abs(error), self.is_sure or least_m > SURE * sigma_m
+            self.miss, receiver.is_proven = error * least_m / abs(error), False
+            self.is_sure |= least_m > SURE * sigma_m
         elif not self.is_sure or (is_fresh and abs(error) <= GATE * sigma_m):
-            self.miss, self.is_sure, receiver.is_proven = 0j, False, is_fresh
+            self.miss, self.is_sure, receiver.is_proven = 0j, False, is_fresh or receiver.is_proven
         return not self.miss

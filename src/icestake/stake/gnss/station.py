@@ -17,7 +17,7 @@ from icestake.stake.gnss.receiver import Receiver, Track
 from icestake.stake.gnss.verdict import SOUND, Verdict
 from icestake.stake.gnss.witnesses import WITNESSES, Fellows, Witnesses
 from icestake.stake.model import Model
-from icestake.stake.ports import Fix, Mark
+from icestake.stake.ports import Fix, Mark, MarkFinding
 
 STAMP_ROUNDS = 10  # a working GPS stake says so at least this often ...
 STAMP_M = 0.3  # ... and whenever the fastest ice could have moved this far
@@ -169,6 +169,7 @@ class Station:
             state.was_checked &= self._continues_saved(echo)
         for fix in fixes:
             screen.take(fix, since_s, now_s)
+            self._mark.misdated_s = 0.0 if fix.sky_s is None else abs(fix.sky_s - fix.t_s)
         if self.speedometer.suspected_m_per_s and self._beacons.is_bound_suspected:
             self.speedometer.second()
         receiver = screen.current
@@ -196,10 +197,21 @@ class Station:
             self._stamp(receiver, now_s, max(self._tie_m(fellows), self.least_tie_m))
         self._dead_s = math.inf if live else min(self._dead_s, now_s if self._dead else math.inf)
         self._named |= now_s > self._dead_s + DEAD_FIXES * model.sheet.gps.interval_s
-        witnessed = len(fellows.slots) >= WITNESSES or state.rounds > UNWITNESSED_ROUNDS
+        witnessed = receiver.is_proven or len(fellows.slots) >= WITNESSES or state.rounds > UNWITNESSED_ROUNDS
         is_suspect = self.alarm or self.verdict.excluded or self.suspected_m > SUSPECT_LINKS * model.link_sigma_m
         self.cleared = witnessed and receiver.fixes >= CONFIRMED and not is_suspect
         state.review_charge()
+
+    @property
+    def mark_finding(self) -> MarkFinding:
+        track = self._screen.current
+        return MarkFinding(track is not None, bool(track and track.is_proven), self._mark.miss)
+
+    def take_mark(self, mark: Mark) -> None:
+        """Between wakes."""
+        self._mark.take(mark)
+        if self._screen.current:
+            self._check_mark(self._screen.current)
 
     def _check_mark(self, receiver: Receiver) -> None:
         """A checked track of an earlier life has met its mark already, unless the crew has just taken a new one."""
