@@ -73,10 +73,11 @@ class Site:
         return started
 
     def replace(self, rack: int, through: int) -> None:
-        """Gives a lost rack's places to its spares, through a host of this machine."""
+        """Gives a lost rack's places to its spares, through a host of this machine, and lets new keys go on."""
         places = [f"{host}={self.address(host, True)}" for host in self.hosts_of(rack)]
         options = "--rack", f"spare{rack}", "--switched-off"
         subprocess.run([*ICESTAKE, "replace", self.run(through), *places, *options], check=True, stdout=subprocess.PIPE)
+        subprocess.run([*ICESTAKE, "unblock", self.run(through)], check=True, stdout=subprocess.PIPE)
 
     def declare(self, kind: str, racks: Sequence[int], from_unix_s: float, until_unix_s: float | None) -> None:
         """A crash without an end lasts until the spares were given their places. It needs those racks' folders."""

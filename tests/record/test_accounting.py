@@ -3,10 +3,15 @@
 import json
 import os
 import shutil
+from contextlib import closing
 from itertools import product
+from pathlib import Path
 
 import pytest
 
+from icestake.engines.host.idempotency.index import meaning
+from icestake.engines.host.idempotency.quorum import Keys
+from icestake.engines.host.idempotency.store import Places
 from icestake.record.gathering import gather
 from icestake.record.writer import RecordWriter
 from icestake.stake.ledger.disk import Changes, Entry
@@ -279,3 +284,31 @@ def test_a_final_dump_says_which_submissions_were_only_on_offer(hosts, tmp_path,
     found = gather(runs + [backup] * has_backup)
     assert not found.doubts
     assert {"refused", "confirmed"} & set(listed(found)) == {"confirmed"}
+
+
+@pytest.mark.parametrize("other", ["backup", "spare"])
+def test_neither_a_backup_nor_a_waiting_spare_stands_for_hosts_that_were_retired_together(hosts, other):
+    backup = hosts.back_up(0)
+    hosts.run(ALL)
+    hosts.run(RACK, OTHERS)
+    for host, witness in product(RACK, OTHERS):
+        hosts._log(witness, sign(Sign.RETIRED, 200.0, host))
+    for host in RACK:
+        hosts.lose(host, "both")
+    if other == "spare":  # it has a folder, and has never run a stake
+        for part in ("acks", "parts", "hosts", "disks/mirror"):
+            shutil.rmtree(backup / part)
+        (backup / "released.json").unlink()
+    assert hosts.verdict(backup) == "doubted"
+
+
+def test_the_logs_journals_and_votes_of_hosts_that_were_killed_under_0_10_0_open_whole(tmp_path):
+    shutil.unpack_archive(Path(__file__).parents[1] / "cases/release-0.10.0/three-killed-hosts.tar.xz", tmp_path)
+    runs = [tmp_path / f"run{host}" for host in range(3)]
+    for given in (runs, runs[1:]):
+        assert not (found := gather(given)).doubts and {"tape 0", "tape 1", "tape 2"} <= listed(found)
+    for host, run in enumerate(runs):
+        assert f"tape {host}" in keys(run)
+        with closing(Keys(None, Places(run / "disks"), is_new=False)) as votes:
+            ends = f"s{2 * host}", f"s{2 * host + 1}"
+            assert [votes.claim(f"tape {host}", meaning(*ends, range_m)) for range_m in (41.0, 40.0)] == [False, True]
