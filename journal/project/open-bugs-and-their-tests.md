@@ -14,7 +14,6 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | --- | --- | --- | --- |
 | K110's rest | a drive that spoils more, under `run` | `test_copies` | |
 | K101's rest | a late refill of all neighbours | `though_its_links_have_got_worse` | |
-| K104's, K105's rest | few copies of a dead stake's readings | `survivor_and_its_keeper` | scarce and jammed radios; no room for spares |
 | K4 | slow crevasses | `a_short_slow_crevasse_is_found`, `between_them_shrinks_as_much`, `five_gaps_side_by_side` | |
 | K6's rest | a late `cut` under heavy loss | none | |
 | K8's, K111's rest | the office's lease | `nothing_arrives_from_its_banks` | an overloaded gateway |
@@ -40,7 +39,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K23 | late `moved` | `on_few_links_is_named` | |
 | K25's, K118's rest | misdated readings | none | |
 | P94 | an age that errs old | `not_much_too_old` | |
-| new | one id in two lives; a falling epoch | `test_lost_disk_and_clock` | |
+| new | a falling epoch | `test_lost_disk_and_clock` | |
 | K36, K121 | unnamed surveys, in hand-written or older files | `another_ranging_address` | |
 | K27's rest | false crevasses at brinks, behind groups and on rough ice | none | |
 | the rest of page-4 and page-5 | rates, false lines | none | |
