@@ -77,10 +77,11 @@ def submit(run: Path, a: str, b: str, key: str, timeout_s: float | None = None) 
 
 
 def holders(folder: Path) -> Counter[str]:
-    """How many disks hold each reading."""
+    """How many of its ends hold each reading."""
     subprocess.run([*ICESTAKE, "readings", "run0", "--out", "held.csv"], cwd=folder, check=True, capture_output=True)
     with (folder / "held.csv").open() as file:
-        return Counter(row["reading"] for row in csv.DictReader(file) if row.get("source") != "collected")
+        rows = (row for row in csv.DictReader(file) if row["stake"] in (row["a"], row["b"]))
+        return Counter(row["reading"] for row in rows if row.get("source") != "collected")
 
 
 def new_keys(seed: int, count: int) -> list[str]:

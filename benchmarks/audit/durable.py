@@ -63,6 +63,13 @@ def export(runs: Sequence[Path], out: Path) -> subprocess.CompletedProcess[str]:
     return subprocess.run(["icestake", "readings", *runs, "--out", out], capture_output=True, text=True)
 
 
+def says_only_lost(stderr: str) -> bool:
+    """Whether `readings` could read everything, and still lacks some. The contract exempts a few such losses."""
+    return bool(
+        re.search(r"may be missing: [\d,]+ acknowledged readings are on no disk that was read$", stderr.strip())
+    )
+
+
 def read_rows(path: Path) -> Iterator[tuple[Reading, dict[str, str]]]:
     """Takes off the apostrophe that docs/readings.md puts before an id or key that looks like a formula."""
     with path.open(newline="", encoding="utf-8") as file:

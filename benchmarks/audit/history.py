@@ -7,7 +7,17 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.audit.clock import STALE_ROUNDS, Call, Clock
-from benchmarks.audit.durable import NO_COPIES, Copies, Disks, Reading, Told, check_durable, disk_losses, read_disks
+from benchmarks.audit.durable import (
+    NO_COPIES,
+    Copies,
+    Disks,
+    Reading,
+    Told,
+    check_durable,
+    disk_losses,
+    read_disks,
+    says_only_lost,
+)
 from benchmarks.audit.findings import Findings
 from benchmarks.audit.record import ELLIPSE, NUMBERS, Record
 from benchmarks.audit.season import check_collection
@@ -31,9 +41,8 @@ def check_history(
             found.add("clients.message", f"{call['verb']} at {call['began_s']:.0f} s: {call['stderr'][-300:]!r}")
         if call["exit"] not in EXITS.get(call["verb"], {call["exit"]}):
             found.add("clients.exit", f"{call['verb']} exited {call['exit']}: {call['stderr'][-300:]!r}")
-    asks, submits, exports = (
-        [call for call in calls if call["verb"] == verb and not call["exit"]] for verb in ("ask", "submit", "readings")
-    )
+    done = [call for call in calls if not call["exit"] or says_only_lost(call["stderr"])]
+    asks, submits, exports = ([call for call in done if call["verb"] == verb] for verb in ("ask", "submit", "readings"))
     _check_asks(record, asks, clock := Clock(record, asks), found)
     told: dict[Reading, Call] = {}
     for call in submits:
@@ -49,7 +58,7 @@ def check_history(
         sent[_reading(call)].append(call)
     acked, last_told = _date(record.truth, sent, acks, disks, clock)
     check_durable(record.truth, acked, disks, found, "submit", last_told, copies)
-    for reading in sent.keys() & (acks.keys() | disks.keys() | copies.collected):
+    for reading in sent.keys() & (acks.keys() | disks.keys() | copies.collected | copies.kept):
         if all(call["exit"] in (REFUSED, COLLECT_FIRST) for call in sent[reading]):
             found.add("submit.refused_but_kept", f"{reading} got only {[call['stderr'] for call in sent[reading]]}")
     for call in (call for call in calls if call["verb"] == "collect" and not call["exit"]):

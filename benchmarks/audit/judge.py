@@ -33,7 +33,9 @@ def judge(
 ) -> None:
     """The history must have a success of each of the `verbs`."""
     with tempfile.TemporaryDirectory() as folder:  # first, since this also converts a killed host's journals
-        durable.export(runs, file := Path(folder) / "readings.csv").check_returncode()
+        if not durable.says_only_lost((export := durable.export(runs, file := Path(folder) / "readings.csv")).stderr):
+            export.check_returncode()
+        listed = {reading for reading, _ in durable.read_rows(file)}
         disks, copies = durable.read_disks(file, found), durable.read_copies(file)
         calls = map(json.loads, history.read_text().splitlines() if history else [])
         means = check_normal_points(file, {call["key"] for call in calls if call["verb"] == "submit"}, found)
@@ -48,6 +50,8 @@ def judge(
     check_widening(record, scores, found)
     durable.check_budget(record, found)
     acks = durable.read_acks(record, found)
+    if export.returncode != bool(missing := acks.keys() - listed):
+        found.add("record.readings_exit", f"readings exited {export.returncode}, and lacks {len(missing)} of acks/")
     durable.check_durable(truth, acks, disks, found, "durable", copies=copies)
     for crew in truth.settings.get("collection", []):
         if "share" not in (select := crew.get("select", {})):

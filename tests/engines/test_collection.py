@@ -132,7 +132,9 @@ def test_each_collection_of_a_season_takes_only_what_is_new(tmp_path):
     run_sim(load_scenario(scenario), run, 1, make_stake=double.Stake)
     assert len(list((run / "collected").iterdir())) == 3
     assert len(pq.read_table(run / "collected")) == len(collected(run))
-    assert collected(run) == held([run], [f"s{n}" for n in range(4)])
+    on_disks = held([run], [f"s{n}" for n in range(4)])  # the last collection has freed all overheard copies
+    assert on_disks.items() <= collected(run).items()
+    assert {name for _, name in collected(run)} == {name for _, name in on_disks}
 
 
 def test_a_full_stake_says_collect_first_and_takes_more_afterwards(tmp_path):

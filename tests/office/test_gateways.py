@@ -183,7 +183,8 @@ def test_readings_that_only_the_office_still_has_are_listed_and_count_as_collect
     path = grid(tmp_path, 4, 3, (0, 3, 5, 8, 11), [4], duration_s=4 * HOUR_S, fault=[wipe])
     run_sim(load_scenario(path), run := tmp_path / "run", 1)
     sent = {row["reading"] for row in rows_of(run / "office", "acks")}
-    assert icestake("readings", run, "--out", tmp_path / "all.csv").exit_code == 0
-    assert sent and sent <= {row["reading"] for row in csv.DictReader((tmp_path / "all.csv").read_text().splitlines())}
+    code = icestake("readings", run, "--out", tmp_path / "all.csv").exit_code
+    listed = {row["reading"] for row in csv.DictReader((tmp_path / "all.csv").read_text().splitlines())}
+    assert sent and sent <= listed and code == bool({row["reading"] for row in rows_of(run, "acks")} - listed)
     durable = check_runs(run, central=False).to_json()["promises"]["durable"]
     assert durable["holds"] and durable["collected"] == len(sent)
