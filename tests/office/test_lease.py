@@ -8,8 +8,8 @@ from icestake.engines.firmware import Stake
 from icestake.engines.sim import run_sim
 from icestake.field.survey import Survey
 from icestake.stake.core.alarms import Alarms
-from icestake.stake.ports import Alarm
-from icestake.stake.uplink import renewals
+from icestake.stake.ports import Alarm, address
+from icestake.stake.uplink import parcels, renewals
 from icestake.stake.uplink.account import Account
 from icestake.stake.uplink.parcels import Report, needs_receipt
 from icestake.world.scenario import load_scenario
@@ -17,7 +17,7 @@ from tests.office.desk import ESTIMATE, A, B
 from tests.office.surveys import X, Y, gap, grid, losing, route, rows_of
 
 HOUR_S = 3600
-LEASE_H = 2.5
+LEASE_H = 1
 
 
 def gapped(folder, hours, make_stake=Stake):
@@ -54,8 +54,8 @@ def test_ground_closes_within_the_lease_while_its_news_is_held_up(tmp_path, monk
 
 @pytest.mark.parametrize("word", ["report", "renewal"])
 def test_ground_is_closed_from_a_word_that_names_missing_news_until_that_comes(desk, word):
-    def is_closed(*parcels):
-        desk.gateway("west", 0, 1300.0, *parcels)
+    def is_closed(*sent):
+        desk.gateway("west", 0, 1300.0, *sent)
         assert desk.take("west").exit_code == 0
         return Survey([desk.root / "office"]).news.overdue(1300.0)[0]
 
@@ -79,3 +79,15 @@ def test_the_office_has_the_readings_that_would_show_a_steady_crevasse_within_th
     due = {row["reading"] for row in rows_of(run, "acks") if row["t_s"] < 6 * HOUR_S}
     assert due and rows_of(run / "office", "estimates")
     assert due <= {row["reading"] for row in rows_of(run / "office", "acks")}
+
+
+def test_the_office_bars_a_gap_within_the_hour_though_nothing_arrives_from_its_banks(tmp_path):
+    near = {renewals.name_of(address(f"s{n}")) for n in range(32) if n % 8 > 2}
+
+    def is_lost(t_s, parcel):
+        sender = renewals.unpack(parcel)[1] if parcel[0] == parcels.RENEWALS else parcels.origin_of(parcel)
+        return t_s > 3 * HOUR_S and renewals.name_of(sender) in near
+
+    run = gapped(tmp_path, 4.1, losing(is_lost))
+    assert (route(run, 1, 6.5), route(run / "office", 1, 2)) == (1, 0)
+    assert route(run / "office", 1, 6.5) == 1

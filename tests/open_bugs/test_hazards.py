@@ -2,10 +2,6 @@
 
 import numpy as np
 
-from icestake.stake.ports import address
-from icestake.stake.uplink import parcels, renewals
-from tests.office.surveys import losing, route
-from tests.office.test_lease import HOUR_S, gapped
 from tests.open_bugs.marks import expect_failure
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
@@ -25,16 +21,3 @@ def test_stakes_that_are_replaced_in_new_holes_2_m_away_raise_no_opening(tmp_pat
         kinds.update(report.run.record.table("alarms")["kind"].to_pylist())
     expect_failure(request, "a stake with a new disk cannot say that all its links have changed")
     assert "opening" not in kinds
-
-
-def test_the_office_bars_a_gap_within_the_hour_though_nothing_arrives_from_its_banks(tmp_path, request):
-    near = {renewals.name_of(address(f"s{n}")) for n in range(32) if n % 8 > 2}
-
-    def is_lost(t_s, parcel):
-        sender = renewals.unpack(parcel)[1] if parcel[0] == parcels.RENEWALS else parcels.origin_of(parcel)
-        return t_s > 3 * HOUR_S and renewals.name_of(sender) in near
-
-    run = gapped(tmp_path, 4.1, losing(is_lost))
-    assert (route(run, 1, 6.5), route(run / "office", 1, 2)) == (1, 0)
-    expect_failure(request, "the office's lease on clear ground lasts 2.5 hours")
-    assert route(run / "office", 1, 6.5) == 1

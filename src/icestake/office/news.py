@@ -5,7 +5,8 @@ from collections import Counter
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-from scipy.sparse.csgraph import connected_components
+from scipy.sparse import coo_matrix
+from scipy.sparse.csgraph import connected_components, dijkstra
 from scipy.spatial import cKDTree
 
 from icestake.office.intake import TABLES
@@ -53,7 +54,8 @@ class News:
         np.maximum.at(heard_s, self._gateway[sent], self._t_s[sent])
         complete, complete_s = rows[self._is_complete[rows]], np.full(self._count, -np.inf)
         np.maximum.at(complete_s, self._stake[complete], self._made_s[complete])
-        is_overdue, newest = t_s - complete_s > lease_s(self._round_s), newest[newest >= 0]
+        is_live = t_s - heard_s <= TRIP_ROUNDS * self._round_s
+        is_overdue, newest = t_s - complete_s > self._leases_s(is_live), newest[newest >= 0]
         is_cut_off = self._is_sent[newest] & (t_s - heard_s[self._gateway[newest]] > TRIP_ROUNDS * self._round_s)
         is_wall = np.zeros(self._count, bool)
         is_wall[self._stake[newest]] = is_cut_off | (t_s - self._t_s[newest] > lease_s(self._round_s))
@@ -63,7 +65,21 @@ class News:
         index = self._run.scenario.stakes.index
         for alarm in standing_alarms(self._run.record, t_s):
             is_wall[index[alarm.about]] |= alarm.kind == "cut" and reported_s[index[alarm.about]] < alarm.t_s
-        return is_overdue | self._behind(is_wall, t_s - heard_s <= TRIP_ROUNDS * self._round_s)
+        return is_overdue | self._behind(is_wall, is_live)
+
+    def _leases_s(self, is_live: np.ndarray) -> np.ndarray:
+        """For each stake, by the plan's hops to a live gateway."""
+        scenario, hops = self._run.scenario, np.full(self._count, np.inf)
+        is_planned = np.isfinite(scenario.stakes.x)
+        if len(gateways := np.flatnonzero(is_live[is_planned])):
+            hops[is_planned] = dijkstra(
+                self._links(is_planned).tocsr(), indices=gateways, unweighted=True, min_only=True
+            )
+        return np.array([lease_s(self._round_s, each, scenario.sheet.power is not None) for each in hops.tolist()])
+
+    def _links(self, among: np.ndarray) -> coo_matrix:
+        tree = cKDTree(self._run.scenario.stakes.xy[among])
+        return tree.sparse_distance_matrix(tree, self._run.scenario.map_range_m, output_type="coo_matrix")
 
     def _unread(self, t_s: float) -> np.ndarray:
         """Some gaps show only in readings. Those of a log that is replayed may end at any time."""
@@ -98,11 +114,9 @@ class News:
         return self._joined(is_planned, is_live) & ~self._joined(is_planned & (is_live | ~is_wall), is_live)
 
     def _joined(self, may_relay: np.ndarray, is_live: np.ndarray) -> np.ndarray:
-        scenario, is_joined = self._run.scenario, np.zeros(self._count, bool)
+        is_joined = np.zeros(self._count, bool)
         if (may_relay & is_live).any():
-            tree = cKDTree(scenario.stakes.xy[may_relay])
-            links = tree.sparse_distance_matrix(tree, scenario.map_range_m, output_type="coo_matrix")
-            part = connected_components(links)[1]
+            part = connected_components(self._links(may_relay))[1]
             is_joined[may_relay] = np.isin(part, part[is_live[may_relay]])
         return is_joined
 

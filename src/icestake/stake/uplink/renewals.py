@@ -1,4 +1,4 @@
-"""A stake's hourly word of its newest news, with a fresh circle. At an office that has that news, it renews its lease.
+"""A stake's half-hourly word of its newest news, with a fresh circle. It renews the lease at an office with that news.
 
 It takes six bytes, since it gives only the low bits of the place. The office takes the rest from the stake's newest
 report, as in the compact position reporting of ADS-B, and a hash of the whole confirms it. docs/wire.md has the layout.
@@ -19,8 +19,10 @@ from icestake.stake.uplink.parcels import DEBUTS, RENEWALS, SERIALS, Report
 
 # journal/office/the-offices-lease.md has the arithmetic behind these.
 TRIP_ROUNDS = 60  # in which a parcel should reach the office
-_PERIOD_S, _LEAST_PERIOD_ROUNDS = 3600.0, 4
-_LATE_S, _LATE_ROUNDS = 5400.0, 90  # a renewal may take so long to arrive, whichever is longer
+_PERIOD_S, _LEAST_PERIOD_ROUNDS = 1800.0, 4
+_SHORTEST_LEASE_S = 3600.0
+_LONGEST_LEASE_S, _LATE_ROUNDS = 9000.0, 90  # or a period and so many rounds, if that is longer
+_QUEUE_ROUNDS, _HOP_ROUNDS = 15, (3, 12)  # nine renewals in ten arrive within these: on mains, and on batteries
 
 TICK_S = 600  # renewals are dated by multiples of this, so that many share one head
 FRESH_S = 1800.0  # a renewal tells only whether the stake's evidence is younger than this
@@ -50,9 +52,10 @@ def period_s(round_s: float) -> float:
     return max(_PERIOD_S, _LEAST_PERIOD_ROUNDS * round_s)
 
 
-def lease_s(round_s: float) -> float:
-    """The greatest age of the word that the office's clear ground rests on."""
-    return period_s(round_s) + max(_LATE_S, _LATE_ROUNDS * round_s)
+def lease_s(round_s: float, hops: float = math.inf, has_batteries: bool = False) -> float:
+    """The greatest age of the word that the office's clear ground rests on, so far from a gateway."""
+    needed_s = period_s(round_s) + (_QUEUE_ROUNDS + _HOP_ROUNDS[has_batteries] * hops) * round_s
+    return min(max(needed_s, _SHORTEST_LEASE_S), max(_LONGEST_LEASE_S, period_s(round_s) + _LATE_ROUNDS * round_s))
 
 
 def pack(now: Report, last: Report) -> bytes | None:

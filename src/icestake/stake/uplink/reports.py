@@ -11,7 +11,8 @@ from icestake.stake.uplink.relay import Relay
 
 # journal/office/the-offices-lease.md has the arithmetic behind these.
 REPORT_S = DAY_S  # between reports, while renewals do in between
-AGAIN_PERIODS = 3  # after a report whose loss would void later renewals; or between those of a stake that cannot renew
+# After a report whose loss would void later renewals, or between those of a stake that cannot renew. The longer counts.
+AGAIN_S, AGAIN_PERIODS = 3 * 3600.0, 3
 GROWTH_RATIO = 2.5  # a change of the growth that needs a report. Learning the ice's velocity changes it by less
 FILLS = 0.8, 1.0  # so does a log that passes one of these, at which `status` names the stake
 NEWS_ROUNDS = 10  # between reports that only a change of the estimate calls for
@@ -24,6 +25,7 @@ class Reports:
         self._last: Report | None = None  # as the office reads it
         self._shown: Report | None = None  # the same, or as it was last renewed
         self._period_s, self._again_s, self._is_debutant = renewals.period_s(model.round_s), math.inf, False
+        self._wait_s = max(AGAIN_S, AGAIN_PERIODS * self._period_s)
         self._plain = b""  # the newest report that no alarm called for
         self._renewal = b""  # the newest, unless that is urgent
         self._complete_s = self._tick_s = -math.inf
@@ -54,7 +56,7 @@ class Reports:
             if state.is_complete and (renewal := renewals.pack(state, self._last)):
                 self._post_renewal(renewal, URGENT, state, self._last)
             else:
-                self._again_s = state.t_s + AGAIN_PERIODS * self._period_s
+                self._again_s = state.t_s + self._wait_s
                 self._post_report(state, URGENT)
         self.warning_s = min(self.warning_s, _tick_after(max(state.t_s, self._warned_s + self._period_s / 3)))
 
@@ -67,17 +69,17 @@ class Reports:
             rank = PROMPT
         if rank is not None:
             if not (self._last and renewals.pack(state, self._last)):
-                self._again_s = state.t_s + AGAIN_PERIODS * self._period_s
+                self._again_s = state.t_s + self._wait_s
             self._post_report(state, rank, is_debut=self._last is None)
         elif self._last and (rounds > FIRST_REPORT_ROUNDS or self._is_shown_placed) and self._is_renewal_due(state):
             self._renew(state, self._last)
 
     def _renew(self, state: Report, last: Report) -> None:
         if not state.is_complete:
-            if state.t_s - max(last.t_s, self._complete_s) >= AGAIN_PERIODS * self._period_s:
+            if state.t_s - max(last.t_s, self._complete_s) >= self._wait_s:
                 self._post_report(state, PROMPT)
         elif not (renewal := renewals.pack(state, last)):
-            self._again_s = state.t_s + AGAIN_PERIODS * self._period_s
+            self._again_s = state.t_s + self._wait_s
             self._post_report(state, PROMPT)
         elif state.t_s >= self._again_s:
             self._again_s = math.inf
