@@ -5,8 +5,6 @@ from types import SimpleNamespace
 from icestake.record.check import check_runs
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.hazard_map.unranged import UnrangedLinks
-from icestake.stake.ports import address
-from tests.open_bugs.marks import expect_failure
 from tests.stake.hazard_map.test_late_news import ROUND_S, between, run
 from tests.stake.net import MODEL
 from tests.stake.plots import Plot
@@ -54,16 +52,3 @@ def test_a_link_whose_exchanges_collide_at_three_appointments_is_not_cut():
         links.review(now_s, peers[:1] * links.tries_wanted(0, is_silent=True), [])
         links.review(now_s + 60, peers[1:], peers[1:])
     assert not alarms.standing
-
-
-def test_a_stake_that_vanishes_from_a_crowd_is_missed(tmp_path, request):
-    """Those with the highest addresses are nobody's peers."""
-    plot = Plot(7, 7, lambda z: 0 * z)
-    plot.places /= 5
-    gone = sorted(plot.ids[~plot.gps].tolist(), key=address)[-3:]
-    report = judged(
-        plot.scenario(tmp_path, 150, fault=[plot.fault("crash", 60, None, {"ids": gone})]), tmp_path / "run"
-    )
-    assert report.scores.usable[58].mean() > 0.5
-    expect_failure(request, "stakes watch only their peers")
-    assert set(gone) <= set(report.run.record.table("alarms")["about"].to_pylist())

@@ -117,11 +117,9 @@ class Incarnation:
         anchors.station.recall(memo.track, memo.is_proven)
         anchors.beacons.remembered = memo.beacons
         restarted_s = now_s if now_s >= FIRST_BOOT_ROUNDS * model.round_s else None
-        new_until_s = new_disk_until_s(disk, restarted_s if ledger.evidence_s is None else None)
-        unheard = self._failure_detector.unheard
-        self._mapper = Mapper(
-            neighbours, alarms, budget, disk, model, seed, "map" not in without, new_until_s, unheard, move is not None
-        )
+        new_until_s = new_disk_until_s(disk, blank_s := restarted_s if ledger.evidence_s is None else None)
+        past = new_until_s, self._failure_detector.unheard, move is not None, None if config.just_planted else blank_s
+        self._mapper = Mapper(neighbours, alarms, budget, disk, model, seed, "map" not in without, *past)
         if timetable and takes_turns(model):
             self._mapper.lease.silence.keep_turns(tag_of(own), part_of)
         self._failure_detector.has_pulsed = self._mapper.lease.silence.has_heard
@@ -163,7 +161,7 @@ class Incarnation:
         neighbours.round, neighbours.skipped = neighbours.round + rounds, max(rounds - 1, 0)
         dropped = deframer.dropped
         if neighbours.crowded:
-            self._crowd.expect(self._failure_detector.sought())
+            self._crowd.expect((*self._failure_detector.sought(), *self._failure_detector.wards()))
         all_heard = deframer.messages(self._crowd.sift(self._mapper.sift(frames), now_s))
         all_heard = list(map(wire.without_head, all_heard))
         if self._timetable:
@@ -185,6 +183,8 @@ class Incarnation:
             self._mapper.lease.is_check_asked = False
             self._ranger.stir(now_s)
             gear.stir(ON_ERRAND)
+        if (lease := self._mapper.lease).is_held(now_s):
+            lease.is_unranged = self._ranger.is_unwatched(now_s, lease.began_s)
         if self._ranger.follow_lease(self._mapper.lease.wants_ranges(now_s)):
             gear.stir(ON_ERRAND)
         if self._timetable and self._timetable.must_speak:

@@ -116,7 +116,7 @@ class Reception:
 
     def _hear_beacons(self, peer: Peer, body: bytes) -> None:
         """News of an anchor vouches for a place only as far as fresh ranges carry it."""
-        if peer.flat_m and not (self._belief.adrift or self._neighbours.is_unwatched(peer)):
+        if peer.flat_m and not (self._belief.adrift or self._neighbours.is_in_doubt(peer)):
             self._anchors.beacons.hear(body, peer.flat_m)
 
     def _greet(self, message: wire.Message, peer: Peer | None, is_reborn: bool, now_s: float) -> Peer | None:

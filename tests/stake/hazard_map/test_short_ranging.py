@@ -35,12 +35,12 @@ def test_such_a_gap_is_cut_within_thirty_rounds_on_batteries_too(tmp_path):
     assert sum((each.stake in glacier.west) != (each.about in glacier.west) for each in cuts) >= 4
 
 
-@pytest.mark.parametrize(("select", "is_cut"), [(EAST, True), ({"all": True}, False)])
-def test_the_rim_of_a_ranging_outage_is_cut_until_it_is_over(tmp_path, select, is_cut):
+@pytest.mark.parametrize("select", [EAST, {"all": True}])
+def test_the_links_of_a_ranging_outage_are_cut_until_it_is_over(tmp_path, select):
     outage = {"kind": "ranging_outage", "start_s": 1.5 * HOUR_S, "duration_s": HOUR_S, "select": select}
     record = Record(Glacier(tmp_path, 3.3, [outage]).run)
     cuts = [any(each.kind == "cut" for each in standing_alarms(record, hour * HOUR_S)) for hour in (2.4, 3.3)]
-    assert cuts == [is_cut, False]
+    assert cuts == [True, False]
 
 
 @pytest.mark.parametrize(("heard_after", "is_cut"), [(1, False), (4, False), (6, True), (10, True)])

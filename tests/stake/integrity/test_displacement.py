@@ -12,7 +12,6 @@ from icestake.stake.radio import wire
 from icestake.stake.radio.neighbours import tag_of
 from icestake.world.builtin import Layout, survey
 from icestake.world.scenario import load_scenario
-from tests.open_bugs.marks import expect_failure
 from tests.stake.net import Net, grid, reach_m
 
 MOVED, GPS = "2,2", ("0,0", "0,6", "6,0", "6,6")
@@ -146,13 +145,11 @@ def test_a_group_that_is_replanted_is_named_by_the_place_that_its_disks_remember
     assert moved_alarms(net.run(60)) == group
 
 
-def test_heavy_loss_does_not_pass_for_a_group_that_was_carried_away(tmp_path, request):
+def test_heavy_loss_does_not_pass_for_a_group_that_was_carried_away(tmp_path):
     loss = {"kind": "loss", "loss": 0.9, "start_s": 1800, "select": {"all": True}}
     run_sim(load_scenario(survey(Layout(100, 5, 3), 90, fault=[loss]).write(tmp_path)), tmp_path / "run", 1)
     scores = check_runs(tmp_path / "run", central=False).scores
     assert not scores.misleading.any()
-    assert scores.usable[50:].mean() > 0.75
-    expect_failure(request, "at 90% loss, a district can close as if it were cut off")
     assert scores.usable[50:].mean() > 0.9
 
 

@@ -558,6 +558,12 @@ class Beacons:
                 eager, rank = eager + 1, rank + BACK_RANK
             self._outbox.post(wire.BEACONS, beacon.tag, beacon.record(), eager, rank)
 
+    def repeat_newest(self) -> None:
+        """In the next frame, ahead of the rest."""
+        newest = max(self.held.values(), key=lambda each: each.stamp, default=None)
+        if newest and not (newest.is_doubted or (self._is_adrift and newest.tag == self.own_tag)):
+            self._outbox.post(wire.BEACONS, newest.tag, newest.record(), 1, BACK_RANK)
+
     def set_adrift(self, is_adrift: bool) -> None:
         """A fix says nothing of the other stakes while no range ties it to them, so it is kept from them meanwhile."""
         is_back, self._is_adrift = self._is_adrift and not is_adrift, is_adrift

@@ -26,14 +26,14 @@ _GRID = struct.Struct("<3d2f")  # its origin, a cell's width, and a place within
 _SLOT, _TIME = "new until", struct.Struct("<d")
 
 
-def new_disk_until_s(disk: Disk, blank_s: float | None) -> float:
+def new_disk_until_s(disk: Disk, blank_s: float | None, slot: str = _SLOT) -> float:
     """Until when a stake marks its ground. `blank_s` is the time if it has just booted, late, with an empty disk."""
     until_s = -math.inf if blank_s is None else blank_s + NEW_DISK_S
     with contextlib.suppress(DiskError, struct.error):  # the ledger reports a failing disk
         if blank_s is None:
-            (until_s,) = _TIME.unpack(disk.slot(_SLOT))
+            (until_s,) = _TIME.unpack(disk.slot(slot))
         else:
-            disk.commit(Changes(slots=[(_SLOT, _TIME.pack(until_s))]))
+            disk.commit(Changes(slots=[(slot, _TIME.pack(until_s))]))
     return until_s
 
 

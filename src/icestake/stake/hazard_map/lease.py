@@ -116,6 +116,7 @@ class Lease(Listener):
         self._awake_s = -math.inf  # until then more frames would only collide together
         self._peak_rounds = 0
         self.can_promise = True
+        self.began_s, self.is_unranged = math.inf, False  # the second is whether no link has been ranged for long
         self._kept_frames, self._kept_until_s = 0, -math.inf  # it sends so many until then, whatever it promises
         self.frames = 0  # that it promises for each round. With none, it promises one for each period
         self.doubts = OwedDoubts()
@@ -142,6 +143,7 @@ class Lease(Listener):
         """Sets its promise. Only a stake that `is_calm` has the bytes for more than a frame in each period."""
         rounds, was_held = self._rounds(now_s), now_s < self._reviewed_until_s
         self._busy_s = self._busy_s if is_calm else now_s
+        self.began_s = self.began_s if was_held else now_s
         is_calm = now_s >= self._busy_s + CALM_ROUNDS * self._round_s
         self._peak_rounds = min(max(self._peak_rounds, rounds), rounds + ASKING_ROUNDS)
         spare_rounds = SPARE_ROUNDS + SPARE_ROUNDS_A_HOP * (ASKED_ROUNDS - self._peak_rounds)

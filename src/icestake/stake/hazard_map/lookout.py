@@ -114,9 +114,9 @@ class Lookout:
         self._unspoken = LIVE_EDITIONS if is_missed else max(self._unspoken - 1, 0)
 
     def doubt_own_ground(self, now_s: float) -> None:
-        """Such a stake has no word to take back when it becomes unusable. Nobody would miss one that cannot pulse."""
+        """Such a stake has no word to take back when it becomes unusable. Nor has one that is not watched."""
         own = self._own
-        is_unwatched = self._sender.has_vouched and not self.lease.can_promise
+        is_unwatched = self._sender.has_vouched and (self.lease.is_unranged or not self.lease.can_promise)
         is_due = is_unwatched or (self._unspoken and own.reach_m > USABLE_REACH_M)
         if is_due and self._doubted < own.edition and (place := own.shown_at) is not None:
             self._doubted = own.edition

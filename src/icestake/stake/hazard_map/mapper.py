@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.hazard_map import drawing, frames, kept_bars, lease, tiles, vicinity
+from icestake.stake.hazard_map.amnesia import Amnesia
 from icestake.stake.hazard_map.atlas import HAZARDS, Atlas
 from icestake.stake.hazard_map.bearings import Bearings
 from icestake.stake.hazard_map.calendar import DRAW, SECOND_CALL, Calendar
@@ -52,11 +53,11 @@ class Mapper:
 
     # Beyond 30 attributes, CPython gives each instance a dictionary of its own, which is slower to read.
     __slots__ = (
-        "_alerts", "_atlas", "_began_s", "_bound_m_per_s", "_broken_s", "_calendar", "_call_s", "_cracks", "_due_s",
-        "_ends_s", "_grid", "_has_all_clear", "_has_heard_of_gap", "_inbox", "_inherited", "_is_mapped", "_is_on",
-        "_lapse_s", "_lookout", "_map_budget", "_marked", "_new_disk_until_s", "_own", "_recant_s", "_recants",
-        "_relayed", "_rest", "_restarted", "_retell_s", "_retells", "_round_s", "_sender", "_standing", "_starved",
-        "_step", "_survey", "_vicinity", "_witness", "_word", "_word_s", "lease", "spot_checks",
+        "_alerts", "_amnesia", "_atlas", "_began_s", "_bound_m_per_s", "_broken_s", "_calendar", "_call_s", "_cracks",
+        "_due_s", "_ends_s", "_grid", "_has_all_clear", "_has_heard_of_gap", "_inbox", "_inherited", "_is_mapped",
+        "_is_on", "_lapse_s", "_lookout", "_map_budget", "_marked", "_new_disk_until_s", "_own", "_recant_s",
+        "_recants", "_relayed", "_rest", "_restarted", "_retell_s", "_retells", "_round_s", "_sender", "_standing",
+        "_starved", "_step", "_survey", "_vicinity", "_witness", "_word", "_word_s", "lease", "spot_checks",
     )  # fmt: skip
 
     def __init__(
@@ -71,8 +72,9 @@ class Mapper:
         new_disk_until_s: float = _NEVER,
         unheard: Callable[[], dict[int, float]] = dict,
         was_moved: bool = False,
+        wiped_s: float | None = None,
     ) -> None:
-        self._new_disk_until_s = new_disk_until_s
+        self._new_disk_until_s, self._amnesia = new_disk_until_s, Amnesia(neighbours, disk, wiped_s)
         self._standing, self._survey, self._is_on = alarms.standing, survey, is_on
         self._grid, self._calendar, self._round_s = Grid(model), Calendar(model), model.round_s
         bearings = Bearings(disk, self._grid.cell_m, was_moved)
@@ -140,6 +142,7 @@ class Mapper:
     def take(self, readings: Sequence[Reading], now_s: float) -> None:
         """Takes the stake's readings, in which it looks for cracks."""
         self._cracks.take(readings, now_s)
+        self._amnesia.take(readings)
         self._due_s = min(self._due_s, self._cracks.due_s)
 
     def to_range(self, now_s: float) -> list[Peer]:
@@ -426,6 +429,7 @@ class Mapper:
         edition, place, step, around = self._own.edition, self._own.place, self._step, self._vicinity
         last_m = self._own.last_reach_m(expiry_s := self._calendar.expiry_s(edition), now_s)
         vouches = step <= DRAW and not self._recants and last_m + SPARE_M * (self._word_s < expiry_s) <= USABLE_REACH_M
+        vouches = vouches and (self._word_s >= expiry_s or not self._amnesia.could_hide_gap(now_s))
         if vouches and self._word_s < expiry_s and self._map_budget.is_starved:
             vouches, self._starved = False, edition
         if vouches:

@@ -3,7 +3,8 @@
 Frames may carry further than ranging, so a gap can end every exchange across it and no heartbeat. An exchange that
 fails is therefore repeated. If it keeps failing the stake checks its other links, and if several do, so do its
 neighbours. A ranging outage at the far end looks the same, and closes that ground until it is over. So does a link
-that has grown while a full log can take no reading of it.
+that has grown while a full log can take no reading of it. Where loss or a wider outage could explain the failures, the
+alarm waits, but only until a deadline: a gap would be unseen meanwhile.
 """
 
 import math
@@ -21,6 +22,7 @@ BURST_TRIES = 4  # whenever a cut link is tried again, so that one lost exchange
 USUAL_TRIES = 2  # at an appointment: a second try takes a fifteenth of the energy of a second wake
 BURST_ROUNDS = 7  # each of those may wait so long for bytes
 PROBING_ROUNDS = 30  # from a link's first failure
+DEADLINE_ROUNDS = 20  # a link that is heard, and has failed for so long, is cut after MOST_TRIES at any loss
 CHANCE = 1e-6  # the most that lost exchanges may explain of an alarm
 SHARED_LOSS = 0.05  # the chance that one collision, or a missed appointment, takes all the tries of a wake
 MOST_OUTAGES = 2  # of one stake's links, so many may begin or end together
@@ -123,8 +125,9 @@ class UnrangedLinks:
             if len(answers) < CONTROL_SHARE * open_tries or not all(each.is_singled_out for each in suspects):
                 self.to_probe += self._control(suspects)
         for each in fresh:
-            may_be_cut = each.is_heard and (is_local or self._has_appointments)
-            most = MOST_TRIES if may_be_cut else COMPANY_TRIES if has_company else SUSPECT_TRIES
+            if now_s >= each.first_s + DEADLINE_ROUNDS * self._model.round_s and self._has_failed_enough(each):
+                self._raise(each)
+            most = MOST_TRIES if each.is_heard else COMPANY_TRIES if has_company else SUSPECT_TRIES
             is_untried = each.is_heard and each.tries_since_heard < SUSPECT_TRIES
             if (each.tries < most or is_untried) and not each.is_raised:
                 self.to_probe.append(each.peer)
@@ -207,5 +210,14 @@ class UnrangedLinks:
         if ways * max(lost, SHARED_LOSS ** sum(each.wakes for each in heard)) <= CHANCE:
             for each in heard:
                 if each.evidence >= COMPANY_TRIES and each.wakes >= SUSPECT_TRIES:
-                    each.is_raised = True
-                    self._alarms.set(each.peer.address, "cut", True)
+                    self._raise(each)
+
+    def _has_failed_enough(self, failure: _Failure) -> bool:
+        """With no other link to judge by."""
+        is_unlikely = max(self._loss, self._least_loss) ** failure.tries_since_heard <= CHANCE
+        is_spent = failure.tries >= MOST_TRIES and failure.tries_since_heard >= SUSPECT_TRIES
+        return failure.heard_s > failure.ripe_s and (is_unlikely or is_spent)
+
+    def _raise(self, failure: _Failure) -> None:
+        failure.is_raised = True
+        self._alarms.set(failure.peer.address, "cut", True)

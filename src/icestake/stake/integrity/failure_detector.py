@@ -8,7 +8,7 @@ import contextlib
 import math
 import struct
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.gnss.beacons import Beacons
@@ -19,6 +19,7 @@ from icestake.stake.radio import wire
 from icestake.stake.radio.heartbeats import Heartbeats, Sender
 from icestake.stake.radio.neighbours import FLAGS, LINKS, Neighbours
 from icestake.stake.radio.outbox import Outbox
+from icestake.stake.schedule.scheduler import HEARTBEAT_ROUNDS, UNHEARD_HEARTBEAT_ROUNDS
 
 # Times, in heartbeats. journal/crevasses/gaps-that-tear-links.md has the sums behind them.
 OVERDUE, ABSENT = 2, 4  # the least silence that is asked about: of a stake that was heard until then, and of any other
@@ -42,6 +43,9 @@ LEAST_DEAD_SHARE = 0.03  # runs of lost frames look like outages
 MOST_LOST = 6  # stakes missed within three hops at once; more are a storm, a partition or a power cut
 FEW_LOST, CARRY_ON = 3, 0.45  # with more, a pocket must hear this share of a stake's neighbours carry on
 MOST_RUMOURS = 64
+# A ward is a stake of a crowd that has ranged this one, and is not its peer. It may be nobody's, and speak only hourly.
+WARD_BEATS, WARD_SPREAD = UNHEARD_HEARTBEAT_ROUNDS / HEARTBEAT_ROUNDS + 0.5, 2  # its watchers ask one after another
+MOST_WARD_CASES = 3  # at once, so that a crowd that has fallen silent is not jammed with questions
 IN_EARSHOT = 0.9  # of the radio's range: a logged neighbour that was last further off may have drifted away
 # What a record says of a stake. Any other value says that the sender surely misses it, and so many stakes in all.
 HEARD, ASKS, ASKS_AGAIN, JUST_MISSED, CALLS, LOST, HEARSAY = 0, *range(250, 256)
@@ -139,6 +143,7 @@ class FailureDetector:
             with contextlib.suppress(DiskError, struct.error):
                 named |= {each & _TAG: each for (each,) in struct.iter_unpack("<Q", disk.slot(kind))}
         self._logged: dict[int, Reading] = {}  # by address: the newest with each stake that is no peer
+        self._wards: dict[int, _Watch] = {}  # by tag, while they are not asked about
         self._saved: set[int] | None = None
         with contextlib.suppress(DiskError, struct.error):
             rows = list(_WATCH.iter_unpack(disk.slot(_WATCH_SLOT)))
@@ -177,9 +182,15 @@ class FailureDetector:
                 watch.case, watch.paused_s = None, 0.0
         if self._neighbours.crowded:  # most bystanders' frames are never opened, so none may count
             peers, sought = self._neighbours.peers, self.sought()
+            for ward in filter(None, (self._wards.get(each.sender & _TAG) for each in messages)):
+                if ward.is_wanted:
+                    self._say(ward.address & _TAG, HEARD)
+                ward.heard_s, ward.is_wanted = now_s, False
             messages = [each for each in messages if each.sender in peers or each.sender in sought]
         for message in messages:
             self._meet(message, now_s - min(max((now_s - message.t_s) // round_s, 0), skipped) * round_s)
+        if messages:
+            self._neighbours.rangeability.frame_loss = self._heartbeats.loss()
         if self._said:
             self._drop_records()
         for message in messages:
@@ -228,6 +239,10 @@ class FailureDetector:
         missed = {watch.address for watch in self._watches.values() if watch.is_awaited or watch.case}
         return missed.union(self._lost.values(), self._cut.values())
 
+    def wards(self) -> list[int]:
+        """Their frames must reach it too."""
+        return [each.address for each in self._wards.values()]
+
     def unheard(self) -> dict[int, float]:
         """By tag, the last range to each neighbour of an earlier life of which this one has had no word."""
         return {tag: each.flat_m for tag, each in self._watches.items() if each.is_awaited and not each.excuses}
@@ -275,7 +290,7 @@ class FailureDetector:
             elif watch and not watch.is_awaited and self._now_s - watch.heard_s <= FRESH * self._beat_s:
                 self._say(tag, HEARD)
             else:
-                self._take_witness(sender, tag, word, watch)
+                self._take_witness(sender, tag, word, watch or self._hear_of_ward(tag))
 
     @property
     def _meeting_s(self) -> float:
@@ -284,9 +299,7 @@ class FailureDetector:
         return self._now_s if is_settled else -math.inf
 
     def _came_later(self, sender: int, silent: _Watch) -> bool:
-        """A crowd swaps its peers, so an old stake may seem new there. Its word then counts until a link is cut."""
-        if self._neighbours.crowded and not any(silent.address & _TAG in named for named in self._named.values()):
-            return False
+        """A crowd swaps its peers, so an old stake may seem new there. Its word then counts for no more."""
         met_s = watch.met_s if (watch := self._watches.get(sender & _TAG)) else self._meeting_s
         return met_s > (silent.ranged_s if silent.is_awaited else silent.heard_s)
 
@@ -300,6 +313,8 @@ class FailureDetector:
     def _hear_of(self, tag: int, watch: _Watch | None) -> None:
         """Another stake hears it. That excuses only a link that was being asked about, and not for good."""
         self._unsay(tag, HEARD)
+        if ward := self._wards.get(tag):
+            ward.heard_s, ward.is_wanted = self._now_s, False
         if watch:
             watch.is_wanted = False
             if watch.case:
@@ -388,6 +403,7 @@ class FailureDetector:
                 watch.flat_m, watch.ranged_s = peer.flat_m, peer.link.t_s
         if self._logged and neighbours.round * self._model.round_s > DEAF * self._beat_s:
             self._await_the_logged()
+        self._review_wards()
         for tag, watch in list(watches.items()):
             is_awaited = watch.is_awaited and not watch.excuses
             if not (watch.address in neighbours.peers or watch.case or is_awaited or tag in self._cut):
@@ -401,15 +417,45 @@ class FailureDetector:
                 self._saved = addresses
 
     def _await_the_logged(self) -> None:
-        """In a crowd, only those that would be peers if they were heard. The others are not listened to."""
+        """In a crowd, only those that would be peers if they were heard. Others that have ranged it are its wards."""
         neighbours, model = self._neighbours, self._model
         born_s = self._now_s - neighbours.round * model.round_s
         for address, reading in self._logged.items():
-            is_peerless = address not in neighbours.peers and (not neighbours.crowded or neighbours.outranks(address))
-            if is_peerless and reading.range_m < IN_EARSHOT * model.range_m:
+            if address not in neighbours.peers and reading.range_m < IN_EARSHOT * model.range_m:
                 watch = _Watch(address, born_s, len(neighbours.peers), reading.range_m, reading.t_s, True)
-                self._watches.setdefault(address & _TAG, watch)
+                if not neighbours.crowded or neighbours.outranks(address):
+                    self._watches.setdefault(address & _TAG, watch)
+                elif reading.a == address:
+                    watch.heard_s = max(born_s, reading.last_s)
+                    self._wards.setdefault(address & _TAG, watch)
         self._logged = {}
+
+    def _review_wards(self) -> None:
+        """Only a crowd's backbone is listened to, so only it can ask."""
+        if not self._neighbours.crowded or self._neighbours.listens:
+            self._wards = {}
+        room = MOST_WARD_CASES - sum(tag in self._watches and tag not in self._cut for tag in self._wards)
+        for tag, ward in self._wards.items():
+            lot = (tag ^ self._neighbours.address) % 16 / 16
+            if room > 0 and self._silent_s(ward) > (WARD_BEATS + WARD_SPREAD * lot) * self._beat_s:
+                room -= self._miss_ward(tag) is not None
+
+    def _hear_of_ward(self, tag: int) -> _Watch | None:
+        """Another stake asks after it. This one joins in if it is overdue, and otherwise only passes the call on."""
+        if not (ward := self._wards.get(tag)):
+            return None
+        if not ward.is_wanted:
+            ward.is_wanted = True
+            self._say(tag, CALLS)
+        return self._miss_ward(tag) if self._silent_s(ward) > WARD_BEATS * self._beat_s else None
+
+    def _miss_ward(self, tag: int) -> _Watch | None:
+        """From now on it is asked about like a peer. If others hear it, it is left alone for as long again."""
+        if tag in self._watches or tag in self._lost:
+            return None
+        watch = self._watches[tag] = replace(self._wards[tag], sender=Sender())
+        self._wards[tag].heard_s = self._now_s
+        return watch
 
     def _open_cases(self) -> None:
         """A gap silences several of a dozen links. One alone is given another heartbeat, which saves most questions."""

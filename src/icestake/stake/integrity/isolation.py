@@ -18,6 +18,8 @@ from icestake.stake.radio.outbox import Outbox
 from icestake.stake.schedule.stride import Stride
 
 SILENT, TOGETHER, NO_NEWS = 0.3, 0.4, 0.5  # of the time that makes a peer absent. The last is two stamps of an anchor
+BEAT = 0.25  # of the same: between heartbeats
+REPEAT_BYTES = 150  # of the budget, for each repeat of the news under heavy loss: a round's worth by default
 RANGED_SHARE = 0.75  # of the links that are left. A group's own work well, where heavy loss spoils all alike
 LONE_TRIES = 3  # failed rangings of a silent peer, before it counts as lost: it may only be short of bytes
 RIM_TRIES, RIM_LINKS, RIM_SHARE = 2, 2, 0.25  # the same where so many links, and such a share, are silent together
@@ -28,7 +30,8 @@ SEVERED = 0x40  # beside that: news had crossed the link for a while, so the wai
 class IsolationMonitor:
     def __init__(self, neighbours: Neighbours, beacons: Beacons, outbox: Outbox, model: Model) -> None:
         self._neighbours, self._beacons, self._outbox = neighbours, beacons, outbox
-        self._stride = Stride(model.round_s)
+        self._stride, self._repeat_s = Stride(model.round_s), -math.inf
+        self._repeat_gap_s = 3600 * REPEAT_BYTES / max(model.sheet.radio.budget_bytes_per_hour, 1) - model.round_s / 2
         self._heard_s = self._news_s = -math.inf  # of any peer, and of an anchor
         self._company_s = math.inf  # since when it has heard peers. Silence or a pause is no sign of a move
         self._flags = self._said = 0  # by anyone's account since the last news; as its record has them
@@ -53,11 +56,19 @@ class IsolationMonitor:
         if news_s > self._news_s:
             self._flags = 0
         self._heard_s, self._news_s, self.wants_ranges = heard_s, news_s, False
+        if now_s - news_s < NO_NEWS * absent_s:
+            self._repeat_news(now_s)
         if not self._flags and now_s - news_s >= SILENT * absent_s:
             self._review_links(now_s, absent_s)
         is_adrift = bool(self._flags) and now_s - news_s >= (SILENT if self._flags & SEVERED else NO_NEWS) * absent_s
         self._say(self._flags * is_adrift)
         return is_adrift
+
+    def _repeat_news(self, now_s: float) -> None:
+        """Under heavy loss links always seem lost, so a district that the news did not reach would close."""
+        if self._neighbours.rangeability.is_lossy and not self._neighbours.crowded and now_s >= self._repeat_s:
+            self._beacons.repeat_newest()
+            self._repeat_s = now_s + self._repeat_gap_s
 
     def _review_links(self, now_s: float, absent_s: float) -> None:
         is_severed = any(each.is_severed for each in self._neighbours.peers.values())
@@ -84,9 +95,12 @@ class IsolationMonitor:
         return lost, [peer for peer in peers if peer not in lost]
 
     def _are_ranged(self, kept: list[Peer], lost: list[Peer]) -> bool:
-        """Whether the links that are left have worked since. If not, loss could explain the silence."""
-        checked_s = self._neighbours.table[:, CHECKED].tolist()
-        cut_s = max(checked_s[peer.slot] if peer.is_severed else peer.heard_s for peer in lost)
+        """Whether the links that are left have worked since. If not, loss could explain the silence.
+
+        A silence may have begun as late as the heartbeat that did not come.
+        """
+        checked_s, beat_s = self._neighbours.table[:, CHECKED].tolist(), BEAT * self._neighbours.absent_s
+        cut_s = max(checked_s[peer.slot] if peer.is_severed else peer.heard_s + beat_s for peer in lost)
         ranged = sum(checked_s[peer.slot] > cut_s for peer in kept)
         return ranged >= max(RANGED_SHARE * len(kept), 1)
 

@@ -2,7 +2,7 @@
 
 No range shows such a move, and no peer falls silent. So the old ranges would go on joining the banks, and give the far
 one its old place. A severed link carries no position and no news of anchors, and its peer votes as a silent one.
-Where frames carry no further than ranging, such failures are an outage, and sever nothing.
+The data sheet may overstate ranging's reach, so an outage of ranging at the far end severs the link too.
 """
 
 import contextlib
@@ -46,7 +46,9 @@ class SeveredLinks:
                 neighbours.sever(peer, peer.link)
         since_s = neighbours.heard_s - DEAF_SHARE * neighbours.absent_s
         failing = [peer for peer in peers.values() if peer.tries >= VAIN_TRIES and peer.link and peer.heard_s > since_s]
-        if failing and neighbours.rangeability.is_doubted and self._is_given_up(failing):
+        if failing and not (odds := neighbours.rangeability).is_doubted:  # then loss is the likelier cause
+            failing = [peer for peer in failing if peer.is_severed or peer.tries >= odds.tries_worth(VAIN_TRIES)]
+        if failing and self._is_given_up(failing):
             for peer in failing:
                 if peer.link and peer.heard_s > peer.asked_s and not peer.is_severed:
                     neighbours.sever(peer, peer.link)
@@ -55,11 +57,13 @@ class SeveredLinks:
             self._store(self._unmet_s | {peer.address: peer.severed_s for peer in kept if peer.is_severed})
 
     def _is_given_up(self, failing: list[Peer]) -> bool:
-        """Whether either end has given up one of these links. The far end's word counts if the own radio works."""
+        """Whether either end has given up one of these links, and the own radio works or need not reach so far."""
         neighbours = self._neighbours
-        if any((peer.address, "cut") in self._alarms.standing for peer in failing):
+        is_cut = any((peer.address, "cut") in self._alarms.standing for peer in failing)
+        if is_cut and neighbours.rangeability.is_doubted:
             return True
-        if neighbours.crowded or all(self._is_listed(peer.address, neighbours.address) for peer in failing):
+        is_listed = all(self._is_listed(peer.address, neighbours.address) for peer in failing)
+        if not is_cut and (neighbours.crowded or is_listed):
             return False
         checked_s = neighbours.table[:, CHECKED].tolist()
         failed_s = max(checked_s[peer.slot] for peer in failing)

@@ -445,6 +445,11 @@ class Neighbours:
         is_outgrown = peer.is_full and peer.aged_m > self._model.link_sigma_m
         return is_outgrown or peer.is_severed or (peer.aged_m > 0 and peer.tries >= VAIN_TRIES)
 
+    def is_in_doubt(self, peer: Peer) -> bool:
+        """Also while its rangings fail. A verdict on the link takes ten rounds more."""
+        is_failing = peer.tries > UNLUCKY_TRIES and peer.tries > self.rangeability.tries_worth(UNLUCKY_TRIES)
+        return self.is_unwatched(peer) or (is_failing and not self._model.replayed)
+
     def _left_behind_m(self, link: LinkRange) -> float:
         """The doubt that a logged link had gained when the log last had the stake's others."""
         return self._doubt_m(self._logged_s - link.t_s)

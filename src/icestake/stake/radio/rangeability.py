@@ -12,6 +12,8 @@ MOST_PRIOR, LEAST_PRIOR = 0.9, 0.05
 UNLIKELY = 0.1  # both ends try, so about the square of this is left out wrongly
 LEAST_TRIES, MOST_TRIES = 3, 12
 UNCOLLIDED = 0.65  # of exchanges, in a cold start among twenty stakes whose frames collide
+LAGGING = 2  # the measured loss lags one that has just set in, so the further tries that it asks count so many times
+LOSS_NOISE = 0.1  # of the measured loss
 MEMORY = 32  # the loss is averaged over about so many exchanges
 
 
@@ -24,7 +26,18 @@ class Rangeability:
         passes = (1 - max(radio.loss, radio.edge_loss)) * (UNCOLLIDED if radio.collisions else 1)
         self._loss = self._least_loss = min(max(1 - passes, 0.1), 0.9)
         self.vain_tries = self._tries_until_unlikely()
+        self.frame_loss = 0.0  # by the peers' serial numbers, which show a change far sooner than exchanges do
         self.answered_round = -1  # the last in which any exchange worked
+
+    @property
+    def is_lossy(self) -> bool:
+        """Whether more is lost than the data sheet says."""
+        return self.frame_loss > self._least_loss + LOSS_NOISE
+
+    def tries_worth(self, tries: int) -> int:
+        """How many failures say as much at the measured loss as so many do at the data sheet's."""
+        times = math.log(self._least_loss, min(max(self.frame_loss, self._least_loss), 0.9))
+        return tries + int(LAGGING * (times - 1) * tries)
 
     def chance(self, tries: int) -> float:
         odds = self._prior / (1 - self._prior) * max(self._loss, self._least_loss) ** min(tries, MOST_TRIES)

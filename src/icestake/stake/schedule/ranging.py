@@ -25,10 +25,12 @@ from icestake.stake.schedule.scheduler import HEARTBEAT_ROUNDS, RESUMING_ROUNDS,
 
 YOUNG_RESULTS, SOON = 3, 0.45  # a trend with fewer is ranged after this share of the time that makes a peer absent
 TAKE_OVER = 1.6  # the other end acts when the asker is this many times late
-WATCH_ROUNDS = 12  # a stake has a result at least this often, so that it notices if it is moved ...
+WATCH_ROUNDS = 12  # a stake has a result at least this often, so that it notices a move or a gap ...
 PULSE_EARLY_ROUNDS, PULSE_LATE_ROUNDS = 5, 3  # on a pulse it takes one so much sooner, and wakes for one so much later
 WATCH_SHARE = 0.1  # ... unless that would take more of its budget than this
+WATCH_LINKS = 3  # in that time, if it wakes anyway: all on one pulse. See journal/crevasses/close-on-the-first-doubt.md
 LEASED_SHARE = 0.12  # near a handheld it has one in every round, for at most this much of its budget
+UNWATCHED_ROUNDS = 20  # a result that is so much overdue leaves no word to give a handheld
 LEASED_CHOICE = 3  # of links for that, or the one with the first appointment in the round would always win
 UNCHECKED_M = 2.0  # it checks a link that the other end keeps once the ice could have moved this far: ranging may fail
 CARRY_ROUNDS = 10  # ranges are carried forward this often
@@ -68,6 +70,7 @@ class Ranger:
         self._period_s = ticks[-1] * TICK_S if ticks else neighbours.range_again_s  # a whole number of them in a day
         affordable_s = model.sheet.ranging.exchange_bytes * model.round_s / (WATCH_SHARE * ledger.means.round_bytes)
         self._watch_s = self._usual_watch_s = max((WATCH_ROUNDS - 0.5) * model.round_s, affordable_s)
+        self._watch_links = 1 if replayed else int(min(self._watch_s / max(affordable_s, 1.0), WATCH_LINKS)) or 1
         leased_rounds = max(math.ceil(affordable_s * WATCH_SHARE / LEASED_SHARE / model.round_s), 1)
         self._leased_watch_s, self._is_leased = (leased_rounds - 0.5) * model.round_s, False
         self._unchecked_s = max(UNCHECKED_M / model.bound_m_per_s, affordable_s * MAX_PEERS / 2)
@@ -192,8 +195,16 @@ class Ranger:
 
     @property
     def _watch_due_s(self) -> float:
-        early_rounds = PULSE_EARLY_ROUNDS * (self.is_pulsing and not self._is_leased)
-        return self._result_s + self._watch_s - early_rounds * self._model.round_s
+        if self._is_leased:
+            return self._result_s + self._watch_s
+        if self.is_pulsing:
+            return self._result_s + self._watch_s - PULSE_EARLY_ROUNDS * self._model.round_s
+        return self._result_s + self._watch_s / self._watch_links
+
+    def is_unwatched(self, now_s: float, since_s: float) -> bool:
+        """Whether it has long had no result since then, so that it could have been moved unseen."""
+        overdue_s = self._watch_s / self._watch_links + UNWATCHED_ROUNDS * self._model.round_s
+        return now_s > max(self._result_s, since_s) + overdue_s
 
     def wake_s(self, now_s: float) -> float:
         """When it cannot wait for a beat or a pulse: the watch has failed so far, or a link is in doubt."""
@@ -280,8 +291,9 @@ class Ranger:
             soon_s = now_s + (HEARTBEAT_ROUNDS - 1) * round_s
             quiet = [peer for due_s, _, peer in due if due_s > now_s and self._suspect_s(peer) < soon_s]
             wanted += filter(self._may_try, quiet)
-        if not wanted and now_s >= self._watch_due_s:
-            wanted = self._rested(due)[:1]
+        count = self._watch_links if self.is_pulsing and not self._is_leased else 1
+        if (more := count - len(wanted)) > 0 and now_s >= self._watch_due_s:
+            wanted += [peer for peer in self._rested(due) if peer not in wanted][:more]
         if new:
             ready = sorted((peer.met + 2 * (not self._asks_first(peer)), peer.slot, peer) for peer in new)
             new = [
