@@ -7,7 +7,7 @@ from benchmarks.receivers import named
 from icestake.stake.gnss.mark_check import MarkCheck
 from icestake.stake.gnss.receiver import Receiver
 from icestake.stake.model import model_of
-from icestake.stake.ports import DAY_S, Fix, Mark
+from icestake.stake.ports import DAY_S, DataSheet, Fix, Mark, TerrainSheet
 from icestake.world import instruments
 from icestake.world.settings import REALISTIC
 from tests.stake.net import BOX, MODEL, Net, grid
@@ -146,3 +146,14 @@ def test_regions_hold_the_error_of_one_receiver_of_four_that_a_bend_of_the_links
     stake.listen = lambda t_s, frames, fixes: listen(t_s, frames, [f._replace(y=f.y - 8) for f in fixes])
     net.run(60)
     assert np.mean([net.covered(name) for name in net.places]) >= 0.9
+
+
+@pytest.mark.parametrize(("wiped", "off_rounds", "is_proven"), [(False, 0, True), (True, 0, True), (False, 40, False)])
+def test_a_proof_outlives_its_mark_through_a_short_restart(wiped, off_rounds, is_proven):
+    sheet = DataSheet(terrain=TerrainSheet(max_speed_m_per_day=60.0))  # which outruns a mark in 36 rounds
+    net = Net(grid(3), gps=("0,0", "0,2", "2,0", "2,2"), sheet=sheet).run(
+        45
+    )  # between two fixes, so its neighbours speak first
+    net.rounds += off_rounds
+    net.boot("0,0", wiped)
+    assert net.run(15).stakes["0,0"].anchors.station.mark_finding.is_proven == is_proven

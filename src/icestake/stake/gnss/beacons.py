@@ -58,6 +58,7 @@ FIX_ERROR, TIE_POINT, BASELINE_DRAWS = range(3)
 TAG_BYTES = 3
 # Tag, stamp, age, x, y, vx, vy, whether the track is proven and has jumped, noise, speed sigma and verdict.
 _TRACK = wire.Fields(24, 16, 8, 24, 24, 11, 11, 1, 1, 8, 8, 8)
+_PROVEN, _JUMPED = 7, 8
 _BEACON = struct.Struct(f"<{_TRACK.size}sH")  # and the path
 BEACON_BYTES = _BEACON.size
 TIE_POINT_BYTES = TAG_BYTES + 3 + CLOUD_BYTES
@@ -124,12 +125,12 @@ class Beacon:
     @property
     def is_proven(self) -> bool:
         """See `mark_check`."""
-        return bool(_TRACK.unpack(self.track)[7])
+        return bool(_TRACK.unpack(self.track)[_PROVEN])
 
     @property
     def has_jumped(self) -> bool:
         """And no witness has shown that the stake went with it."""
-        return bool(_TRACK.unpack(self.track)[8])
+        return bool(_TRACK.unpack(self.track)[_JUMPED])
 
     def record(self) -> bytes:
         """The beacon as this stake sends it."""
@@ -153,6 +154,7 @@ class Beacons:
         self._lined: tuple[bytes, bool] | None = None  # the furthest beacon, and whether the others are in a line
         self.remembered = b""  # from before a restart
         self.own_echo: Track | None = None  # this stake's newest track of an earlier life
+        self.is_echo_proven = False
         self._first_own_stamp = math.inf  # of this life
         self.thorough = False  # few neighbours: nobody else can be counted on to pass things along
         self.speed_m_per_s = 0.0  # of the fastest GPS stake; noise overrates it, which is the safe side for a region
@@ -337,7 +339,7 @@ class Beacons:
         if tag == self.own_tag:
             echo = self._unpack(track, stamp)
             if stamp < self._first_own_stamp and (self.own_echo is None or self.own_echo.t_s < echo.t_s):
-                self.own_echo = echo
+                self.own_echo, self.is_echo_proven = echo, bool(_TRACK.unpack(track)[_PROVEN])
         elif beacon is not None and stamp <= beacon.stamp:
             if path < beacon.path and stamp >= beacon.road_stamp:
                 self._shorten(beacon, path)

@@ -42,7 +42,6 @@ class Station:
         self._noise_m = 0.0  # of the track that was last announced
         self._announced: Receiver | None = None
         self._saved: Track | None = None  # by an earlier life
-        self._proven_until_s = -math.inf  # a track that continues that one by then is proven too
         self._told = Verdict(checked=False)
         self._named = False
         self._woke_s = -math.inf
@@ -147,9 +146,7 @@ class Station:
     def recall(self, track: Track | None, is_proven: bool = False) -> None:
         """Takes the checked track that an earlier life saved."""
         self._beacons.own_echo = self._saved = track
-        self._state.was_checked = track is not None
-        if track and is_proven:
-            self._proven_until_s = track.t_s + OUTRUN_M / self._model.bound_m_per_s
+        self._state.was_checked, self._beacons.is_echo_proven = track is not None, is_proven
 
     def _continues_saved(self, echo: Track) -> bool:
         """An old disk may have a sound track, and the neighbours a newer one that has since gone wrong."""
@@ -216,7 +213,9 @@ class Station:
     def _check_mark(self, receiver: Receiver) -> None:
         """A checked track of an earlier life has met its mark already, unless the crew has just taken a new one."""
         is_old = self._state.was_checked and receiver.is_resumed and not self._mark.is_fresh(receiver.fixed_s)
-        receiver.is_proven |= is_old and receiver.fixed_s <= self._proven_until_s and not self._mark.miss
+        if receiver.is_resumed and self._beacons.is_echo_proven and (echo := self._beacons.own_echo):
+            moved_m = self._model.bound_m_per_s * (receiver.fixed_s - echo.t_s)
+            receiver.is_proven |= moved_m <= OUTRUN_M and not self._mark.miss
         if (is_old and not self._mark.miss) or self.speedometer.raised_m_per_s:
             self._mark.void()
         was_refuted = bool(self._mark.miss)
