@@ -33,8 +33,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | known-202's rest | a storm before the fixes show the speed | `before_the_fixes_have_shown` | |
 | K21 | a traverse bends | `happen_to_bend_it_one_way` | |
 | A4's rest | poor receivers, before their second fixes | `from_the_first_fixes` | |
-| K22's rest | a group that is carried off in an outage | `takes_all_its_anchors_along` | |
-| new | sound ground closes in an outage of GPS | `though_an_outage_of_gps_goes_on`, `carried_off_during_an_outage` | |
+| new | sound ground closes in an outage of GPS | `though_an_outage_of_gps_goes_on` | |
 | new | a parted block is wiped; a narrow gap closes stakes | `does_not_take_its_old_place_again`, `carries_receivers_along` | |
 | K23 | late `moved` | `on_few_links_is_named` | |
 | K25's, K118's rest | misdated readings | none | |
