@@ -3,7 +3,7 @@
 from icestake.stake.integrity.move_notice import WARNING_HOPS
 from icestake.stake.ports import Ellipse, address
 from tests.stake.integrity.test_displacement import moved_alarms, settled
-from tests.stake.net import ROUND_S, Net, grid
+from tests.stake.net import ROUND_S, Net, grid, opened
 
 
 def lives(net: Net) -> set:
@@ -71,6 +71,18 @@ def test_peers_that_claim_wrong_places_in_new_lives_restart_no_stake_whose_range
 
     life.displacement.move = misled
     assert net.run(30).stakes["3,3"].life is life and not moved_alarms(net)
+
+
+def test_a_wild_result_among_peers_that_are_too_short_of_bytes_to_speak_is_no_move():
+    """They still answer rangings."""
+    net, heard = settled(), address("3,4")
+    life, ranges_m = net.stakes["3,3"].life, net._range_m
+    net.tamper = lambda name, frames: [
+        each for each in frames if name != "3,3" or {one.sender for one in opened([each])} == {heard}
+    ]
+    net.run(9)._range_m = lambda a, b: None if {a, b} == {"3,3", "3,4"} else ranges_m(a, b)
+    life.displacement.take(net.rounds * ROUND_S, [(life.neighbours.peers[heard], 270.0)])
+    assert net.run(25).stakes["3,3"].life is life
 
 
 def test_peers_that_lose_their_seats_in_a_crowd_do_not_vote_as_silent():

@@ -221,10 +221,14 @@ class DisplacementMonitor:
         return bool(abs(row[RANGE] - abs(place - home)) > allowed_m)
 
     def _is_silent(self, peer: Peer) -> bool:
-        """Where the budget pays for few heartbeats, a short silence counts only if rangings fail too."""
+        """Where the budget pays for few heartbeats, a short silence counts only if rangings fail too.
+
+        A peer that still answers rangings is only short of bytes.
+        """
         neighbours = self._neighbours
         round_s = self._model.round_s if peer.tries > 1 else neighbours.absent_s / ABSENT_ROUNDS
-        return (peer.is_severed and peer.tries > 1) or neighbours.missed_s(peer) > SILENT_ROUNDS * round_s
+        silent_s = min(neighbours.missed_s(peer), neighbours.heard_s - neighbours.table.item(peer.slot, CHECKED))
+        return (peer.is_severed and peer.tries > 1) or silent_s > SILENT_ROUNDS * round_s
 
     def _break(self, peer: Peer, range_m: float, change_m: float) -> None:
         """The first change stands, for a radio's fault may end in a vote."""
