@@ -388,7 +388,7 @@ class Incarnation:
         self._censor.offer()
         if is_adrift := self._isolation.may_be_adrift(now_s):
             self.displacement.note_adrift()
-        if is_doubted := self.displacement.is_refuted() or self.displacement.is_warned or is_adrift:
+        if is_doubted := self.displacement.is_refuted() or self.displacement.is_suspect or is_adrift:
             self._publisher.forget()
         if self._isolation.wants_ranges:
             self._ranger.stir(now_s)

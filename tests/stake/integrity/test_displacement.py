@@ -91,6 +91,16 @@ def test_a_wild_result_just_before_most_peers_fall_silent_is_no_move():
     assert not moved_alarms(net.run(25))
 
 
+def test_a_stake_that_loses_most_links_claims_no_place_until_the_others_have_been_ranged():
+    net, left = settled(), {"2,3", "3,2"}
+    ranges_m, life = net._range_m, net.stakes[MOVED].life
+    net._range_m = lambda a, b: None if MOVED in (a, b) else ranges_m(a, b)
+    net.only[MOVED] = left
+    assert reach_m(net.run(22).estimate(MOVED)) > 50
+    net._range_m = ranges_m
+    assert reach_m(net.run(15).estimate(MOVED)) < 10 and net.stakes[MOVED].life is life
+
+
 def test_ranges_that_are_equal_by_chance_hide_no_move():
     net = settled()
     ranges_m = net._range_m

@@ -76,6 +76,7 @@ class DisplacementMonitor:
         self._excused: set[Peer] = set()  # broken links that fit the peer's new place
         self._returned: set[Peer] = set()  # and those that are back where they were before a jump
         self._excess_m = 0.0  # that its patch showed in all ranges, when the first link broke
+        self._is_stranded = False  # most of its links have ended, and the rest have yet to show that it stayed
         self._silent = 0  # peers, as of the last review
         self._unchecked = False  # there are signs of a move that the links have not been checked for
         self._checked: set[Peer] = set()
@@ -105,12 +106,13 @@ class DisplacementMonitor:
         since_s = self._neighbours.heard_s - OPEN_ROUNDS * self._model.round_s
         if any(peer.severed_s > since_s for peer in self._neighbours.peers.values()):
             return True
-        return self._is_open or bool(self._withheld) or self._frame.is_wary or self._refuted_s < math.inf
+        is_unsure = self._is_open or self._is_stranded or self._refuted_s < math.inf
+        return is_unsure or bool(self._withheld) or self._frame.is_wary
 
     @property
-    def is_warned(self) -> bool:
-        """Whether a peer says that this stake may have been moved with it."""
-        return self._news.is_warned
+    def is_suspect(self) -> bool:
+        """Whether a peer says that this stake may have been moved with it, or its own links give a first doubt."""
+        return self._news.is_warned or self._is_stranded
 
     def take(self, now_s: float, results: list[tuple[Peer, float]]) -> None:
         """Call it before the results have changed the links."""
@@ -193,9 +195,21 @@ class DisplacementMonitor:
         neighbours = self._neighbours
         missed = [neighbours.missed_s(peer) / neighbours.absent_s for peer in neighbours.peers.values()]
         silent = sum(OVERDUE < share <= 1.0 for share in missed)
-        is_due = self._unchecked or silent > max(self._silent, RIM_SIGNS - 1)
+        self._is_stranded = silent >= FOOTHOLDS and self._has_lost_most_links()
+        is_due = self._unchecked or self._is_stranded or silent > max(self._silent, RIM_SIGNS - 1)
         self._silent, self._unchecked = silent, False
         return is_due
+
+    def _has_lost_most_links(self) -> bool:
+        """And has not found all the others whole since. Any of those may be the one link that a move has broken."""
+        neighbours = self._neighbours
+        linked = [peer for peer in neighbours.present(neighbours.heard_s) if peer.link]
+        lost = [peer for peer in linked if peer.tries > 1 and self._is_silent(peer)]
+        left = [peer for peer in linked if not self._is_silent(peer)]
+        if len(lost) < max(FOOTHOLDS, len(left) + 1):
+            return False
+        lost_s = median(peer.heard_s for peer in lost)
+        return any(neighbours.table[peer.slot, CHECKED] < lost_s or peer in self._broken_m for peer in left)
 
     def is_refuted(self) -> bool:
         """Whether some live link contradicts the stake's place, and none bears it out. Call it after each step."""
@@ -297,7 +311,7 @@ class DisplacementMonitor:
         choice = self._choice
         if self._frame.is_wary:
             self.alarm.suspect()
-        is_held = choice.held and choice.confirmed and not (self._broken_m or self.is_warned or self._withheld)
+        is_held = choice.held and choice.confirmed and not (self._broken_m or self.is_suspect or self._withheld)
         self.alarm.update(now_s, estimate, choice.modes[0].world if is_held else None, fix)
 
     def _verdict(self, hops: int, is_sure: bool = False, least_m: float = 0.0) -> Move:
