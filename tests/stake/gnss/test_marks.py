@@ -157,3 +157,11 @@ def test_a_proof_outlives_its_mark_through_a_short_restart(wiped, off_rounds, is
     net.rounds += off_rounds
     net.boot("0,0", wiped)
     assert net.run(15).stakes["0,0"].anchors.station.mark_finding.is_proven == is_proven
+
+
+def test_a_survey_recovers_in_time_from_a_wipe_after_the_ice_has_outrun_its_marks(tmp_path):
+    plot = Plot(8, 4, lambda z: 8 + 0 * z, bound=25.0, receivers=8)
+    report = judged(
+        plot.scenario(tmp_path, 165, fault=[plot.fault("crash", 100, 2, ALL, disk="empty")]), tmp_path / "run"
+    )
+    assert report.promises["honest"].holds and report.scores.usable[152:].mean(axis=1).min() > 0.8

@@ -223,10 +223,6 @@ class Beacons:
         return _most([each.verdict.checked for each in self.live() if not each.verdict.excluded])
 
     @property
-    def are_most_proven(self) -> bool:
-        return _most([each.is_proven for each in self.live() if not each.verdict.excluded])
-
-    @property
     def are_witnesses_proven(self) -> bool:
         return _most([each.is_proven for each in self.trusted()])
 
