@@ -209,7 +209,8 @@ class FaultState:
         doubted_m = max((each.verdict.doubt_m for each in self._beacons.witnesses()), default=0.0)
         is_lone = test.wrong > OUT and not test.may_grow and doubted_m < SECONDED * abs(test.error)
         fellows = everyone if test.wrong > IN else trusted
-        test.offset_m = others.tied_m(receiver, fellows, self.verdict.disputed, is_lone)
+        is_wary = self.verdict.disputed or not self._beacons.are_witnesses_proven  # then a fainter one counts
+        test.offset_m = others.tied_m(receiver, fellows, is_wary, is_lone)
         if (test.may_grow or self.verdict.disputed) and len(everyone.slots) > len(trusted.slots):
             test.may_be_tied = others.tied_m(receiver, everyone, self.verdict.disputed, is_lone) > 0
         if test.may_be_tied and self.verdict.disputed and not test.offset_m:
