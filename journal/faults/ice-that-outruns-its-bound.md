@@ -43,7 +43,7 @@ All of 8 fresh runs hold, and so does the tester's own case, with full coverage.
 In 1,500 draws of six receivers' errors, four votes came at hour 6 in 97% at 14 m a day, 36% at 8, 1% at the bound and none at half of it. With deviations of up to three bounds that was 99, 55, 8 and 4%.
 
 **Open.** A storm that begins before the fixes have shown the speed still leaves stakes outside their regions. Growing by the highest speed that the fixes leave open would hold them.
-But after one hour that is about 25 m a day, so it would close every sound survey's early storms. I did not build it.
+But after one hour that is about 25 m a day, so it would close every sound survey's early storms. I did not build it then, and [it now applies to silent stakes](growth-before-the-speed-is-known.md).
 Ranging intervals and a restarted stake's circle still go by the stated bound.
 
-**Tests.** `tests/stake/gnss/test_speedometer.py`, and the expected failure `before_the_fixes_have_shown`.
+**Tests.** `tests/stake/gnss/test_speedometer.py`, with `before_the_fixes_have_shown`.

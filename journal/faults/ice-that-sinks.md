@@ -2,6 +2,8 @@
 
 Entry: W40
 
+This monitor has since been [replaced by an allowance that needs no state](live-altimeters-by-default.md).
+
 **Found by** an independent tester (a model). With fixed altitudes, ice that sinks changes the slant ranges and no height, so the mesh has it stretch. The [allowance for travel](stale-altitudes.md) holds a sixth of that.
 A slope that sinks sideways feigns shear in the same way, and a bowl pushes its rim outwards.
 
@@ -36,4 +38,4 @@ So does ice that sank before every disk of a district was lost: its inputs are t
 
 **Left.** Receivers on both the sunk and the sound part disagree with the ranges, so they are named and the survey closes, as before.
 
-**Tests.** `test_subsidence.py`, and `test_regions_hold_the_tilt_of_ice_that_sinks_where_it_lies`.
+**Tests.** `test_regions_hold_the_tilt_of_ice_that_sinks_where_it_lies`.

@@ -2,6 +2,8 @@
 
 Entry: W40
 
+This monitor has since been [replaced by an allowance that needs no state](live-altimeters-by-default.md).
+
 **Found by** an independent tester (a model), who made 36 stakes follow the surface from a slope of 5° onto one of 25°, for 58 m. No scenario could say so, since z never changed.
 With `vz_m_per_day` it shows just the same: worst coverage is 69, 83 and 67%, usable stakes are up to 6.7 m off, and sound receivers are named.
 

@@ -2,7 +2,7 @@
 
 Entry: new
 
-**Found by** an independent tester (a model), on real processes and three layouts. **Still open.**
+**Found by** an independent tester (a model), on real processes and three layouts. [Such scenarios are now refused](../planning/inputs-that-nothing-checked.md).
 
 **How it showed.** With `round_s = 5`, median reach in a partition without GPS still fell 40 to 50 rounds after the cut, which breaks `widening`. Coverage stayed at 100%.
 
@@ -11,5 +11,5 @@ Entry: new
 **Attempt.** I let no stamp count as news for more than 12 rounds after it was made. The two layouts that break in the sim then hold.
 But stakes far from a receiver never have news: a calm survey of 150 stakes and five receivers ended 0.50 usable, against 0.71. Larger surveys have longer roads, so I left it out.
 
-**Test.** `test_known_misses.py::test_regions_grow_from_30_rounds_into_a_partition...`, expected to fail.
-After [an unrelated fix](a-storm-passed-for-a-cut.md) its seeds 1 to 8 all held, but one of the next 16 did not. It now runs all 24.
+**Test.** It was an expected failure, and now runs the scarcest radio that is accepted.
+After [an unrelated fix](a-storm-passed-for-a-cut.md) its seeds 1 to 8 all held, but one of the next 16 did not. So it ran all 24.

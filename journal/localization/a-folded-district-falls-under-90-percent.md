@@ -2,7 +2,7 @@
 
 Entry: new
 
-**Still open**, as part of K20.
+It was part of K20, and [a floor under the regions](errors-that-nothing-checks.md) has since settled it.
 
 **Found by** the case `folded-district`, when a1fc1b79 changed the timing of ranging and so redrew it. Coverage is 89.5% in rounds 77 and 78, which breaks `honest`. No stake misleads.
 
@@ -15,4 +15,4 @@ At 98d0b243 its worst coverage was 90 to 91% in five draws of loss, a margin of 
 
 **Not tried:** keeping a region as wide as its image where that is several times wider than the mesh's. Ten of the wrong stakes had ratios of 1.7 to 10, but some right ones had over 2 as well.
 
-**Test.** It keeps its seed, asserts that nobody misleads and that coverage is over 89%, and is then expected to fail.
+**Test.** It keeps its seed, and must keep `honest`.

@@ -19,4 +19,4 @@ I planned 150 surveys of 40 to 400 stakes as before, on level, still ice. The fi
 
 The two fresh ones that lay under the range missed it by 2 and 3 points. Two of the first 90 had no usable stake at all, since sound receivers raised `gps`. That is the stakes' bug (K56), and no range would cover it.
 
-**Test.** `a_small_plan_foresees_its_stakes_own_share` asserts the range. It still expects the single figure to miss by over 10 points, as it did in 15 of the 150.
+**Test.** `a_small_plan_foresees_its_stakes_own_share` asserts the range. The single figure missed by over 10 points in 15 of the 150, and is no longer printed.

@@ -29,12 +29,11 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K18 | a district of wrong receivers | `before_the_sound_ones_are_switched_on` | |
 | K19 | a wrong receiver among few | `only_two_receivers_misleads_nobody`, `one_receiver_of_four` | |
 | new | all receivers but one are wrong | `all_receivers_but_one_have` | |
-| K20 | few links | `regions_hold_in_a_district_whose_few_links`, `folded-district` | a receiver's own links |
-| known-202's rest | a storm before the fixes show the speed | `before_the_fixes_have_shown` | |
-| K21 | a traverse bends | `happen_to_bend_it_one_way` | |
+| K20's rest | under ten stakes on few links | none | |
+| known-202's rest | ice outruns its bound before the fixes show it | `switched_off_before_the_fixes` | stakes that lag while they run |
 | A4's rest | poor receivers, before their second fixes | `from_the_first_fixes` | |
 | new | sound ground closes in an outage of GPS | `though_an_outage_of_gps_goes_on` | |
-| new | a parted block is wiped; a narrow gap closes stakes | `does_not_take_its_old_place_again`, `carries_receivers_along` | |
+| new | a narrow gap closes stakes | `carries_receivers_along` | |
 | K23 | late `moved` | `on_few_links_is_named` | |
 | K25's, K118's rest | misdated readings | none | |
 | P94 | an age that errs old | `not_much_too_old` | |
@@ -44,9 +43,8 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | the rest of page-4 and page-5 | rates, false lines | none | |
 | K24 | no `lost` | `vanishes_from_a_crowd` | five together |
 | K124 | a host without its folder | `a_replacement_repeats_no_row` | |
-| K122 | `plan` is too hopeful | `foresees_its_stakes_own_share` | |
-| K127's rest | a mistyped position; a scenario's own outline | `mistyped_to_500_m`, `nothing_tells_apart` | |
-| new | a field log's clear ground; a slab that tilts | `a_field_logs_last_row`, `a_slab_that_tilts` | |
+| K127's rest | a mistyped position on the ice | none | |
+| new | a field log's clear ground | `a_field_logs_last_row` | |
 | X11 | late acknowledgements | `at_70_percent_loss_submissions` | |
 | K33, K133 | no secret, or a stolen one | `without_a_secret_is_refused`, `though_its_only_beacon_lies` | receipts on air |
 | K35, K136 | nothing is encrypted | `a_listener_cannot_read` | unauthenticated ranging |
@@ -58,13 +56,11 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K44, K138 | a radio without `ANSWERED`, with a hand-written or older file | none | |
 | K37, K39, K40, K41 | `recovery` | `test_recovery_misses`, `of_instruments_too`, `with_live_altimeters_such_ground` | a flat battery, whose cases pass since a redraw |
 | K38, K141 | `recovery` at full size | none | |
-| K45 | short rounds in a partition | `partition_with_short_rounds` | |
 | K46 | a field of crevasses | `a_field_of_crevasses_is_found`, `a_gap_in_every_lane` | |
 | K139 | batteries miss the season | `would_last_a_season` | |
 | K140 | a gateway's capacity | none | |
 | K47, K142 | missed targets | `under_four_mib` | all but memory |
 | new | [bytes after a storm](../faults/bytes-in-the-second-hour-after-a-storm.md) | none | its test passes since a redraw |
-| K30 | fixed altitudes | `an_even_slope_of_3_degrees` | |
 | K42 | a block that slipped | `widens_too_and_reopens` | |
 | K48 | a moving handheld | `on_a_snowmobile` | |
 | K49, K50 | a handheld shows little | `a_hectare_is_clear_beside`, `a_gap_that_ends_all_ranging` | |

@@ -6,20 +6,6 @@ from tests.open_bugs.marks import expect_failure
 from tests.stake.net import MODEL, ROUND_S
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
-from tests.world.support import make
-
-
-def test_a_survey_with_fixed_altitudes_stays_open_on_an_even_slope_of_3_degrees(tmp_path, request):
-    plot = Plot(5, 4, lambda z: 0 * z, receivers=6)
-    stakes = [
-        {"x": z.real, "y": z.imag, "z": 2900 - 0.05 * z.real, "gps": int(gps), "vx_m_per_day": 14, "vz_m_per_day": -0.7}
-        for z, gps in zip(plot.places, plot.gps, strict=True)
-    ]
-    scenario = make(tmp_path, stakes, {}, duration_s=3 * 86400, round_s=300, terrain={"max_speed_m_per_day": 28})
-    usable = judged(scenario, tmp_path / "run").scores.usable
-    assert usable[72].mean() > 0.8
-    expect_failure(request, "regions allow for the steepest slope over all the way travelled")
-    assert usable[-1].mean() > 0.5
 
 
 def test_a_handheld_keeps_a_horizon_on_a_snowmobile_at_25_km_an_hour(request):

@@ -7,7 +7,7 @@ from icestake.stake.ports import DAY_S
 from icestake.world.scenario import Scenario
 
 STALE_M = 1.0  # a fixed altitude may go wrong by this much in a run: the default altimeter's own error
-BEACON_BYTES = 40  # a frame with one beacon, overhead included
+BEACON_BYTES = 40  # a frame with one beacon, overhead included (journal/planning/inputs-that-nothing-checked.md)
 PARTITION_ROUNDS = 30  # `widening` judges a partition from then on
 SWING_M = 2.0  # reach that swings by more between two fixes cannot stay within a quarter of its mean
 OFF_ICE_M = 100.0  # an outline can be some decades old, and a receiver may stand on the bank
@@ -26,7 +26,7 @@ def refuse_to_run(scenario: Scenario) -> None:
         raise UserError(
             f"{scenario.name}: a round of {round_s:g} s pays for {budget * round_s / 3600:.0f} bytes, and a beacon "
             f"takes {BEACON_BYTES}, so stakes could not learn of a partition within {PARTITION_ROUNDS} rounds. "
-            f"Set round_s to {np.ceil(BEACON_BYTES * 3600 / budget):g} or more"
+            f"Set round_s to {np.ceil(BEACON_BYTES * 3600 / budget):g} or more, or raise radio.budget_bytes_per_hour"
         )
     bound_m_per_s = scenario.sheet.terrain.max_speed_m_per_day / DAY_S
     if faults and bound_m_per_s * (hardware.gps.interval_s - round_s) > SWING_M:

@@ -7,6 +7,7 @@ from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
 from icestake.record.reader import Record
 from icestake.stake.ports import DAY_S
+from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
 from tests.world import support
 
@@ -91,3 +92,16 @@ def test_regions_hold_on_a_slab_that_tilts_about_its_receivers_with_fixed_altitu
     report = judged(scenario, tmp_path / "run")
     assert report.scores.covered[:60].mean() > 0.95 and report.scores.usable[30].mean() > 0.5
     assert report.promises["honest"].holds
+
+
+def test_a_survey_stays_open_by_default_on_an_even_slope_of_3_degrees(tmp_path):
+    plot = Plot(5, 4, lambda z: 0 * z, receivers=6)
+    stakes = [
+        {"x": z.real, "y": z.imag, "z": 2900 - 0.05 * z.real, "gps": int(gps), "vx_m_per_day": 14, "vz_m_per_day": -0.7}
+        for z, gps in zip(plot.places, plot.gps, strict=True)
+    ]
+    terrain = {"max_speed_m_per_day": 28}
+    scenario = support.make(tmp_path, stakes, {}, duration_s=3 * DAY_S, round_s=300, terrain=terrain)
+    usable = judged(scenario, tmp_path / "run").scores.usable
+    assert usable[72].mean() > 0.8
+    assert usable[-1].mean() > 0.5

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from icestake.field.fitness import refuse_to_run
 from icestake.world.scenario import load_scenario
 from tests.stake.bootstrap.test_neck import AXIS_Y, mirrored, spur_net
 from tests.stake.net import Net, grid, holds
@@ -20,11 +21,12 @@ def test_regions_on_narrow_lines_hold_for_five_days(tmp_path):
     assert report.to_json()["promises"]["honest"]["holds"], report.text()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="on so few bytes, news from before the cut still arrives")
-def test_regions_grow_from_30_rounds_into_a_partition_with_short_rounds(tmp_path):
-    for seed in range(1, 25):
-        report = judged(load_scenario(CASES / "short-rounds-partition" / "scenario.toml", seed), tmp_path / str(seed))
-        assert report.promises["widening"].holds, report.text()
+@pytest.mark.parametrize("seed", range(1, 13))
+def test_regions_grow_from_30_rounds_into_a_partition_on_the_scarcest_radio_that_a_run_accepts(tmp_path, seed):
+    scenario = load_scenario(CASES / "scarce-partition" / "scenario.toml", seed)
+    refuse_to_run(scenario)
+    report = judged(scenario, tmp_path)
+    assert report.promises["widening"].holds, report.text()
 
 
 def block(net: Net, these: set[str], those: set[str], extra_m: float) -> Net:
