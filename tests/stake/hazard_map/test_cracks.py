@@ -1,6 +1,7 @@
 """Real stakes on ice that parts along x = 187, and what a handheld shows of that line."""
 
 from functools import cache, partial
+from unittest.mock import patch
 
 import numpy as np
 import pyarrow.dataset
@@ -12,6 +13,7 @@ from icestake.field.survey import Survey
 from icestake.record.alarms import standing_alarms
 from icestake.record.handhelds import read_handhelds
 from icestake.record.reader import Record
+from icestake.stake.hazard_map.amnesia import Amnesia
 from tests.world.support import make
 
 HOUR_S, COLUMNS, ROWS = 3600, 8, 6
@@ -188,6 +190,7 @@ def test_a_hectare_is_clear_beside_such_a_crevasse_a_day_after_the_restarts(rest
     assert restarted(how).clear(48)[-1].area > 10_000
 
 
+@pytest.mark.usefixtures("vouching_after_wipes")
 def test_a_gap_stays_barred_if_one_side_loses_its_disks_soon_after_the_other(tmp_path):
     """Both between two editions, which begin in rounds 148 and 184."""
     wipes = [crash(minute / 60, "empty", side) | {"duration_s": 60} for minute, side in ((152, EAST), (168, WEST))]
@@ -220,11 +223,13 @@ def test_two_stakes_that_are_replanted_at_the_edge_leave_no_gap(tmp_path):
     assert not Glacier(tmp_path, 4, [move([0, -8], hour=1, select={"ids": ["s3", "s4"]})]).standing
 
 
+@pytest.mark.usefixtures("vouching_after_wipes")
 def test_a_gap_stays_barred_if_both_sides_lose_their_disks_at_once(tmp_path):
     Glacier(tmp_path, 4.5, [move([3, 0], hour=1), crash(2, "empty", {"all": True})]).assert_barred_from(2)
 
 
 @pytest.mark.parametrize("others", [[], [crash(2, "keep", {"ids": [f"s{n}" for n in range(48) if n % 8 in (0, 7)]})]])
+@pytest.mark.usefixtures("vouching_after_wipes")
 def test_a_handheld_that_is_switched_on_after_both_banks_were_wiped_bars_the_gap(tmp_path, others):
     Glacier(tmp_path, 5, [move([3, 0], hour=1), crash(2, "empty", BANKS), *others], on_h=3).assert_barred_from(3)
 
@@ -238,7 +243,8 @@ def test_a_gap_stays_barred_for_new_handhelds_if_both_banks_and_all_their_neighb
 @pytest.fixture(scope="module")
 def closed_while_wiped(tmp_path_factory):
     faults = [move([3, 0], hour=1), crash(2, "empty", BANKS), move([-3, 0], hour=2.1)]
-    return Glacier(tmp_path_factory.mktemp("closed"), 6, faults, on_h=3)
+    with patch.object(Amnesia, "could_hide_gap", return_value=False):  # as a day later
+        return Glacier(tmp_path_factory.mktemp("closed"), 6, faults, on_h=3)
 
 
 def test_wiped_banks_keep_no_alarm_about_a_gap_that_has_closed_meanwhile(closed_while_wiped):

@@ -7,6 +7,7 @@ from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
 from icestake.record.handhelds import read_handhelds
 from icestake.stake.ports import address
+from icestake.stake.schedule.ranging import Ranger
 from tests.world.support import make
 
 COLUMNS, ROWS, ROUND_S = 12, 4, 60
@@ -119,3 +120,26 @@ def test_a_listener_of_a_crowd_that_restarts_as_it_falls_silent_is_off_the_map_i
     run_sim(make(tmp_path, stakes, {}, duration_s=138 * ROUND_S, fault=faults, handheld=team), tmp_path / "run", 1)
     judged = check_runs(tmp_path / "run", central=False).handhelds
     assert judged["awaiting_news"] > 0 == judged["unsafe"]
+
+
+def test_a_stake_that_is_moved_among_settling_neighbours_is_soon_off_the_map(tmp_path):
+    stakes = [
+        {"x": 50 * i + 25 * (j % 2), "y": 43.3 * j, "gps": int(i % 3 == 0 and j in (0, ROWS - 1))}
+        for j in range(ROWS)
+        for i in range(7)
+    ]
+    keys = {"handheld": [{"id": "team", "at_s": 600, "x": 60, "y": 60}], "duration_s": 65 * ROUND_S}
+    keys["fault"] = [MOVED[0] | {"start_s": 48 * ROUND_S, "select": {"ids": ["s10"]}}]
+    unsafe = []
+    for seed in range(1, 7):
+        run_sim(make(tmp_path, stakes, {}, seed=seed, **keys), tmp_path / str(seed), 1)
+        unsafe.append(check_runs(tmp_path / str(seed), central=False).handhelds["unsafe"])
+    assert 0 < max(unsafe) <= 7
+
+
+def test_stakes_that_can_range_nobody_give_a_handheld_no_word(tmp_path, monkeypatch):
+    """As when their bytes are all needed. No exchange fails, since none is made."""
+    review = Ranger._review
+    monkeypatch.setattr(Ranger, "_review", lambda own, now_s, gps: review(own, now_s, gps) if now_s < 7200 else [])
+    rows = read_handhelds([run(tmp_path, [], 149)])["team"]
+    assert shapely.from_wkb(rows[19]["clear"]).area > 10_000 and shapely.from_wkb(rows[-1]["clear"]).is_empty

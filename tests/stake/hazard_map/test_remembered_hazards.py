@@ -1,11 +1,13 @@
 """Whole stakes that restart or lose their disks beside a hazard."""
 
+import pytest
 import shapely
 
 from icestake.field.survey import Survey
 from tests.stake.hazard_map.test_cracks import BANKS, HOUR_S, LINE, Glacier, crash, move
 
 
+@pytest.mark.usefixtures("vouching_after_wipes")
 def test_a_new_handheld_bars_a_gap_whose_district_was_wiped_while_all_other_stakes_restarted(tmp_path):
     """Only stakes over two ranges east of it keep their disks."""
     near, far = {"box": [-99, -99, 400, 999]}, {"box": [400, -99, 999, 999]}
@@ -16,6 +18,7 @@ def test_a_new_handheld_bars_a_gap_whose_district_was_wiped_while_all_other_stak
     assert glacier.clear(3)[-1].area
 
 
+@pytest.mark.usefixtures("vouching_after_wipes")
 def test_a_bar_that_stakes_without_places_drew_outlives_their_disks(tmp_path):
     """No receiver has a fix until the wipe."""
     faults = [
@@ -36,6 +39,15 @@ def test_a_restart_of_all_does_not_spread_a_dead_stakes_bar(tmp_path):
     assert not after.intersects(shapely.Point(200, 87).buffer(20))
 
 
+@pytest.mark.usefixtures("vouching_after_wipes")
 def test_a_running_handheld_keeps_a_gap_whose_banks_are_wiped_before_they_have_places_again(tmp_path):
     glacier = Glacier(tmp_path, 3.5, [move([5, 0], hour=1.5), crash(1.75, "empty", BANKS)], seed=3, columns=7)
     assert not any(clear.intersection(LINE).length for clear in glacier.clear(1.75))
+
+
+def test_a_gap_that_opens_while_its_banks_have_lost_their_disks_is_not_shown_as_clear(tmp_path):
+    """No stake ever has two ranges of a link across it."""
+    wipe = crash(1.5, "empty", {"all": True}) | {"duration_s": 300}
+    glacier = Glacier(tmp_path, 3.2, [wipe, move([3, 0], hour=1.52)], columns=6)
+    assert glacier.clear(1, 1.5)[-1].intersection(LINE).length
+    assert not any(clear.intersection(LINE).length for clear in glacier.clear(2))

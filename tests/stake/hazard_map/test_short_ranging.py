@@ -6,6 +6,8 @@ from unittest.mock import Mock
 import pytest
 import shapely
 
+from icestake.engines.firmware import Stake
+from icestake.engines.sim import run_sim
 from icestake.field.survey import Survey
 from icestake.record.alarms import standing_alarms
 from icestake.record.reader import Record
@@ -14,6 +16,7 @@ from icestake.stake.hazard_map.unranged import UnrangedLinks
 from tests.open_bugs.marks import expect_failure
 from tests.stake.hazard_map.test_cracks import EAST, HOUR_S, LINE, Glacier, move
 from tests.stake.net import MODEL
+from tests.stake.plots import Plot
 
 RADIOS = {"radio": {"range_m": 120}, "ranging": {"range_m": 90}}
 
@@ -97,3 +100,28 @@ def test_links_that_failed_while_their_far_ends_were_silent_are_tried_again_befo
     for now_s in (660, 720, 780):
         links.review(now_s, peers, [])
     assert links.failing() == peers
+
+
+def test_a_stake_that_cannot_be_ranged_is_cut_within_30_rounds_under_heavy_loss(tmp_path):
+    for seed in (1, 2, 3):
+        plot = Plot(5, 4, lambda z: 0.5 + 0 * z, seed=seed)
+        faults = [plot.fault("loss", 70, None, {"all": True}, loss=0.7)]
+        faults.append(plot.fault("ranging_outage", 90, None, plot.select([9])))
+        run_sim(plot.scenario(tmp_path, 120, fault=faults), tmp_path / str(seed), 1)
+        alarms = standing_alarms(Record(tmp_path / str(seed)), 120 * 60)
+        assert any(each.kind == "cut" and "s9" in (each.stake, each.about) for each in alarms)
+
+
+def test_nearly_every_link_of_a_calm_survey_is_ranged_within_25_rounds(tmp_path):
+    """Until then nothing can show a gap that it crosses."""
+    plot, ranged = Plot(5, 4, lambda z: 0 * z), []
+
+    class Watched(Stake):
+        def listen(self, *inputs):
+            peers = super().listen(*inputs)
+            ranged.extend((self.now_s, frozenset((self.address, each))) for each in peers)
+            return peers
+
+    run_sim(plot.scenario(tmp_path, 330, radio={"outage_share": 0}), tmp_path / "run", 1, make_stake=Watched)
+    late, last = ({link for t_s, link in ranged if t_s > since * 60} for since in (200, 305))
+    assert len(last) > 0.9 * len(late)

@@ -213,8 +213,9 @@ def test_a_crowd_whose_frames_collide_needs_more_silent_links_for_a_quick_cut(co
     assert ((gone, "cut") in alarms.standing) == is_cut
 
 
+@pytest.mark.parametrize("is_early", [False, True], ids=["once it stands", "before it is raised"])
 @pytest.mark.parametrize(("teller", "stands"), [(3, False), (4, True)])
-def test_in_a_crowd_only_a_stake_that_was_there_before_can_end_a_cut(teller, stands):
+def test_in_a_crowd_only_a_stake_that_was_there_before_can_end_a_cut(teller, stands, is_early):
     neighbours, alarms, (gone, witness, planted) = Neighbours(1, 0, MODEL), Alarms(), (2, 3, 4)
     neighbours.crowded, link = True, SimpleNamespace(t_s=0.0)
     beacons = Beacons(1, outbox := Outbox(), MODEL)
@@ -230,7 +231,9 @@ def test_in_a_crowd_only_a_stake_that_was_there_before_can_end_a_cut(teller, sta
             outbox.take(outbox.waiting()[0], 200)
         return (gone, "cut") in alarms.standing
 
-    hear(range(1, 20), {gone: b"", witness: b""})
-    assert hear(range(20, 100), {witness: wire.section(wire.MISSING, RECORD.pack(gone, 1))})
-    heard = {witness: b"", planted: b""} | {teller: wire.section(wire.MISSING, RECORD.pack(gone, HEARD))}
-    assert hear(range(100, 110), heard) == stands
+    missed, heard = (wire.section(wire.MISSING, RECORD.pack(gone, word)) for word in (1, HEARD))
+    hear(range(1, 50), {gone: b"", witness: b""})
+    if not is_early:
+        assert hear(range(50, 130), {witness: missed})
+    others = {witness: missed * is_early, planted: b""}
+    assert hear(range(50, 130) if is_early else range(130, 140), others | {teller: heard}) == stands

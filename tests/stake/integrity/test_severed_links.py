@@ -44,3 +44,16 @@ def test_a_block_with_no_link_left_does_not_take_its_old_place_again(tmp_path, g
     scores = parted(tmp_path, gps, 60, off_rounds, later)
     assert not scores.misleading[130:].any() and scores.covered[-1].mean() >= 0.9
     assert scores.covered[130:].mean(axis=1).min() >= 0.9
+
+
+def test_a_block_gives_up_its_place_though_the_data_sheet_overstates_the_reach_of_ranging(tmp_path):
+    """Every stake that is heard can be ranged until the gap, so nothing has shown the data sheet to be wrong."""
+    stakes = [
+        {"x": n % 8 * 45, "y": n // 8 * 45, "gps": int(n in NEAR_BANK), "group": "east" * (n % 8 >= 4)}
+        for n in range(32)
+    ]
+    move = {"kind": "move", "start_s": 4200, "duration_s": 0, "by_m": [30, 0], "select": {"group": "east"}}
+    keys = {"radio": {"range_m": 88}, "ranging": {"range_m": 70}, "datasheet": {"ranging": {"range_m": 88}}}
+    scores = judged(make(tmp_path, stakes, {}, duration_s=7200, fault=[move], **keys), tmp_path / "run").scores
+    assert scores.misleading[70].any() and not scores.misleading[100:].any()
+    assert scores.usable[-1].mean() > 0.4

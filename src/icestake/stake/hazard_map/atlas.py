@@ -18,6 +18,7 @@ from icestake.stake.hazard_map.vicinity import PAD_M, TAG, Vicinity
 from icestake.stake.model import Model
 
 HAZARD_CELLS = 0.4 * RANGE_CELLS  # round a lost stake, as on the central map
+MARGIN_CELLS = 0.5 * RANGE_CELLS  # round an open link's middle: the next link along the crack may be named hours later
 HAZARDS = {"lost": tiles.LOST, "cut": tiles.LOST, "opening": tiles.OPENING}
 _NEVER = -math.inf
 
@@ -174,7 +175,7 @@ class Atlas:
                     sheet.bar(each, known.place, RANGE_CELLS, is_new)
             else:
                 half = Vicinity.offset(known.place, near_end) / 2
-                sheet.bar(plane, near_end + half, abs(half), is_new)
+                sheet.bar(plane, near_end + half, max(abs(half), MARGIN_CELLS * (kind == "opening")), is_new)
 
     def guess(self, place: complex, radius: float) -> None:
         """A crack may lie there."""
