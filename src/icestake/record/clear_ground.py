@@ -40,7 +40,8 @@ class _Round(NamedTuple):
     counted: np.ndarray
     covered: np.ndarray
     seeking: np.ndarray  # it has restarted where it stood, and has not been usable since
-    usable: np.ndarray  # for this round and up to `MOST_NEWS_ROUNDS` before it, oldest first
+    usable: np.ndarray
+    sound: np.ndarray  # usable or not yet planted, in this round and up to `MOST_NEWS_ROUNDS` before it, oldest first
 
 
 class ClearGround:
@@ -51,7 +52,7 @@ class ClearGround:
         rows = handheld_rows(run.record.runs if self._teams and run.rounds else [])
         self._rows = (row for row in rows if row["handheld"] in self._teams)
         self._next = next(self._rows, None)
-        self._earlier = np.zeros((0, len(run.ids)), bool)  # usable, in the last rounds
+        self._earlier = np.zeros((0, len(run.ids)), bool)  # usable or not yet planted, in the last rounds
         self._seeking = np.zeros(len(run.ids), bool)
         self._usable = self._usable_outside = 0
 
@@ -59,13 +60,14 @@ class ClearGround:
         if not self._teams:
             return
         run, usable = self._run, scores.usable
-        seeking, history = self._seek(first, usable), np.vstack([self._earlier, usable])
+        is_unplanted = run.scenario.stakes.planted_s > run.ends_s[first : first + len(usable), None]
+        seeking, history = self._seek(first, usable), np.vstack([self._earlier, usable | is_unplanted])
         while (row := self._next) and (index := run.rounds_by(row["t_s"]) - first) < len(usable):
             self._teams[row["handheld"]].take(row)
             if run.has_truth:
                 recent = history[: len(self._earlier) + index + 1][-MOST_NEWS_ROUNDS - 1 :]
                 xy = run.scenario.ice.positions(float(run.ends_s[first + index]))
-                now = _Round(xy, scores.counted[index], scores.covered[index], seeking[index], recent)
+                now = _Round(xy, scores.counted[index], scores.covered[index], seeking[index], usable[index], recent)
                 self._teams[row["handheld"]].judge(row["clear"], now)
             self._next = next(self._rows, None)
         self._earlier = history[-MOST_NEWS_ROUNDS:].copy()
@@ -182,14 +184,14 @@ class _Team:
         self._spent.append(row["bytes"])
 
     def judge(self, drawn: bytes, now: _Round) -> None:
-        scenario, place, usable = self._run.scenario, (self._table.x, self._table.y), now.usable[-1]
+        scenario, place, usable = self._run.scenario, (self._table.x, self._table.y), now.usable
         if drawn != self._drawn:
             self._drawn, self._clear = drawn, shapely.from_wkb(drawn)
             shapely.prepare(self._clear)
         on_it = np.flatnonzero(shapely.contains_xy(self._clear, *now.xy.T))
         nearby = np.hypot(*(now.xy - place).T) <= NEARBY_M * scenario.map_scale
         shown = on_it[now.counted[on_it]]
-        unusable_rounds = _unusable_rounds(now.usable, shown)
+        unusable_rounds = _unusable_rounds(now.sound, shown)
         is_news = (unusable_rounds > 0) & now.covered[shown]
         if (is_news & (unusable_rounds > NEWS_ROUNDS)).any():
             is_news &= unusable_rounds <= news_rounds(now.xy, place, scenario.map_range_m)[shown]

@@ -9,7 +9,6 @@ from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
 from icestake.record.handhelds import read_handhelds
 from icestake.world.scenario import load_scenario
-from tests.open_bugs.marks import expect_failure
 from tests.world.support import write
 
 PLACE = 66, 64
@@ -40,11 +39,10 @@ def test_the_ground_of_a_stake_that_is_planted_on_the_map_closes(tmp_path, can_r
     assert 99 in clear and clear.isdisjoint(closed)
 
 
-def test_the_ground_of_a_new_stake_closes_as_soon_as_check_asks(tmp_path, request):
+def test_the_ground_of_a_new_stake_closes_as_soon_as_check_asks(tmp_path):
     assert 99 in clear_rounds(tmp_path, 110, [], planted=100)
-    is_safe = check_runs(tmp_path / "run", central=False).handhelds["safe"]
-    expect_failure(request, "its neighbours wait for a range before they bar its ground")
-    assert is_safe
+    judged = check_runs(tmp_path / "run", central=False).handhelds
+    assert judged["safe"] and judged["awaiting_news"]
 
 
 def test_stakes_that_restart_draw_no_ground_over_a_neighbour_that_has_fallen_silent(tmp_path):
