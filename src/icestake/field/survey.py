@@ -55,7 +55,7 @@ from icestake.field.zones.vanished import (
     vanished_hazards,
     vanished_since_s,
 )
-from icestake.field.zones.vouched import SILENT_ROUNDS, find_zones, is_silent
+from icestake.field.zones.vouched import SILENT_ROUNDS, find_zones, is_silent, is_unlogged
 from icestake.field.zones.waypoints import logged_places, unheard_places
 from icestake.office.news import News
 from icestake.record.alarms import Standing, standing_alarms
@@ -420,7 +420,8 @@ class Moment:
         barred = np.isin(stakes.stake, self._unheard) | np.array([name in visited for name in stakes.ids], bool)
         barred[[*self._held]] = True
         unpublished = len(np.setdiff1d(self.unpublished, self._unheard))
-        zones = find_zones(stakes, survey.links, t_s, survey.beat_s, survey.sheet, unpublished, self.vanished, barred)
+        mute = self.vanished | (survey.log is not None and is_unlogged(stakes, survey.links, t_s, survey.round_s))
+        zones = find_zones(stakes, survey.links, t_s, survey.beat_s, survey.sheet, unpublished, mute, barred)
         listed = shapely.union_all([each.hazard for each in crevasses])
         torn = shapely.union_all(list(map(lifts.left_of, self._torn)))
         broken = shapely.union_all([torn, *map(lifts.left_of, self._doubts(listed, inspected))])

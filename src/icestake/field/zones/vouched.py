@@ -14,6 +14,7 @@ from icestake.stake.ports import DataSheet
 
 APRON_M = 6.0  # a usable stake, or a link between two, vouches for this much ground beside it
 SILENT_ROUNDS = 10
+ROW_ROUNDS = 30  # a field log's row vouches for so long: as long as stakes that range may take to show a gap
 _DIAGONAL = 1.15  # in radio ranges: a triangle's longest side may be just out of earshot
 _GAP_SHARE = 0.08  # of the ground, given up at most for a few stakes that may be anywhere
 _STRAY_GAPS = 0.02  # share of the ground that looks like a missing stake's gap in any uneven layout
@@ -27,6 +28,12 @@ class Zones(NamedTuple):
 
 def is_silent(stakes: Estimates, round_s: float) -> np.ndarray:
     return stakes.unheard_s > SILENT_ROUNDS * round_s
+
+
+def is_unlogged(stakes: Estimates, links: Histories, t_s: float, round_s: float) -> np.ndarray:
+    """Whether a field log has no recent row for any link of each stake."""
+    is_fresh = links.newest_s(t_s) >= t_s - ROW_ROUNDS * round_s
+    return ~np.isin(stakes.stake, np.append(links.a[is_fresh], links.b[is_fresh]))
 
 
 def find_zones(
