@@ -16,7 +16,7 @@ from icestake.engines.device.port import Port
 from icestake.engines.device.radio import Radio, pack
 from icestake.engines.device.updates import Updates
 from icestake.field.ground import Ground, Hazard
-from icestake.field.handheld_map import blank_map, read_handheld_map
+from icestake.field.handheld_map import Avoided, Sighting, blank_map, read_handheld_map
 from icestake.fleet.handheld import Console
 from icestake.stake.hazard_map import frames
 from icestake.stake.hazard_map.grid import Chart
@@ -45,6 +45,8 @@ class Team:
         self.t_s, self.fast_s, self.said, self.until_s = TURN_S - 600, 0.0, [], np.full((40, 40), 1e9)
         self.paths = {"file": folder / "map.json", "page": folder / "map.html", "route": folder / "route.gpx"}
         self.nothing = Ground(0.0, config.crs, config.told.box, shapely.Polygon())
+        self.paths["ground"] = folder / "ground.json"
+        blank_map("trial", self.nothing).save(self.paths["ground"])
         self.cables = {name: Cable(folder / name) for name in ("radio", "gps")}
         self.ports = {name: stack.enter_context(closing(Port(name, str(folder / name), 9600))) for name in self.cables}
         for cable in self.cables.values():
@@ -231,3 +233,17 @@ def test_a_warning_that_stands_is_given_again_when_more_ground_closes(team):
     team.live(3)
     (route,), (_,) = team.warnings("the route is cut by uncertain ground"), team.warnings("within 50 m")
     assert f"at {X + 40},{Y} and" in route
+
+
+def test_it_bars_what_the_offices_file_bars_for_as_long_as_that_does(team):
+    blank, seen = blank_map("trial", team.nothing), Sighting(t_s=team.t_s - 10 * DAY_S, area=BAR)
+    bar = Avoided(kind="crevasse", name="1", area=BAR, seen=seen, is_loaded=True)
+    assert team.live(3).clear.contains(BAR)
+    blank.model_copy(update={"hazards": [bar]}).save(team.paths["ground"])
+    carried = BAR.buffer(9 * team.config.told.sheet.terrain.max_speed_m_per_day)
+    assert not team.live(1).clear.intersects(carried)
+    team.paths["ground"].write_text("{")
+    assert not team.live(1).clear.intersects(carried) and team.warnings("office's bars")
+    blank.save(team.paths["ground"])
+    team.switch_on()
+    assert team.live(3).clear.contains(BAR)

@@ -17,6 +17,7 @@ from icestake.errors import UserError
 @click.argument("run", metavar="RUN|CONFIG.toml", type=click.Path(path_type=Path))
 @click.option("--at", metavar="X,Y", help="Where it stands: in the survey's metres, or LAT,LON.")
 @click.option("--out", type=OUT_FILE, help="A JSON file, for `map` and `route`.")
+@click.option("--ground", type=OUT_FILE, help="Only write RUN's bars, as the ground.json that real handhelds load.")
 @click.option(
     "--rounds",
     type=click.IntRange(1, client.MOST_LISTENING_ROUNDS),
@@ -28,15 +29,21 @@ from icestake.errors import UserError
     metavar="SECONDS",
     help="How long to wait.  [default: a minute, or twice the rounds and ten more]",
 )
-def command(run: Path, at: str | None, out: Path | None, rounds: int | None, timeout: float | None) -> None:
+def command(
+    run: Path, at: str | None, out: Path | None, ground: Path | None, rounds: int | None, timeout: float | None
+) -> None:
     """Join a running network as one more radio, and save the map that the stakes there pass on.
 
-    It holds the clear ground and the hazards within about 22 radio ranges. If it is blank, this exits with 1.
+    It holds the clear ground and the hazards within about 22 radio ranges, and RUN's own bars. If no ground is clear,
+    this exits with 1.
 
     With the handheld.toml that `provision` wrote, and no options, it runs on a real radio until it is stopped.
     """
     if run.suffix.lower() == ".toml" and not run.is_dir():
         return _run_for_real(run)
+    if ground:
+        _refuse(("at", "out", "rounds", "timeout"), "does not go with --ground, which uses no radio")
+        return _write_ground(run, ground)
     if at is None or out is None:
         raise click.UsageError(f"Missing option '{'--at' if at is None else '--out'}'.")
     from icestake.engines.handhelds import rounds_for_a_map
@@ -55,18 +62,36 @@ def command(run: Path, at: str | None, out: Path | None, rounds: int | None, tim
     chart = unpacked(heard["chart"])
     saved = from_chart(chart, heard["t_s"], place, Survey([run], also_xy=vouched_xy(chart)))
     saved.save(out)
-    describe_saved(saved, ground := saved.ground())
+    describe_saved(saved, shown := saved.ground())
     click.echo(f"Wrote {out}.")
-    if ground.clear.is_empty:
+    if shown.clear.is_empty:
         click.echo("No stake may be in range, or none has a map yet: the first whole one takes about 90 rounds.")
         raise SystemExit(1)
 
 
+def _refuse(names: tuple[str, ...], why: str) -> None:
+    for name in names:
+        if click.get_current_context().get_parameter_source(name) is not click.core.ParameterSource.DEFAULT:
+            raise click.UsageError(f"--{name} {why}")
+
+
+def _write_ground(run: Path, path: Path) -> None:
+    from icestake.field.gis.formats import check_destination
+    from icestake.field.handheld_map import with_bars
+    from icestake.field.survey import Survey, time_text
+    from icestake.world.run_folder import load_run_scenario, refuse_own_file
+
+    check_destination(path, [".json"])
+    refuse_own_file(path, [run])
+    ground = with_bars(Survey([run])).model_copy(update={"box": load_run_scenario(run).box})
+    ground.save(path)
+    bars = sum(each.is_loaded for each in ground.hazards)
+    click.echo(f"Wrote {path}, with {bars:,} bar{'s' * (bars != 1)} as of {time_text(ground.t_s)}.")
+
+
 def _run_for_real(path: Path) -> None:
-    context = click.get_current_context()
-    for name in ("at", "out", "rounds", "timeout"):
-        if context.get_parameter_source(name) is not click.core.ParameterSource.DEFAULT:
-            raise click.UsageError(f"--{name} goes with a RUN; a real handheld takes all its settings from {path}")
+    why = f"goes with a RUN; a real handheld takes all its settings from {path}"
+    _refuse(("at", "out", "ground", "rounds", "timeout"), why)
     from icestake.engines.device.printer import Printer
     from icestake.fleet.handheld import run
 

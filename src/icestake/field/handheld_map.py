@@ -14,9 +14,12 @@ from icestake.field.ground import KINDS, Ground, Hazard
 from icestake.field.survey import Survey, time_text
 from icestake.record.handhelds import shape_of
 from icestake.stake.hazard_map.grid import Chart
+from icestake.stake.ports import DAY_S, DataSheet
 from icestake.world.document import read_bytes
 
-CAUTION = "A handheld shows only crevasses that open fast. The central map finds slower ones."
+CAUTION = (
+    "Stakes tell a handheld only of crevasses that open fast. It has slower ones only from the office's last bars."
+)
 _CLOCKS_DIFFER_S = 120.0  # of a handheld and a laptop that are both set by hand
 
 
@@ -56,7 +59,15 @@ class Avoided(_Part):
     kind: str = Field(pattern=f"^({'|'.join(KINDS)})$")
     name: str
     area: _Shape
-    seen: Sighting | None = None  # as stakes last drew it, if that was before the handheld started again
+    seen: Sighting | None = None  # as it was last drawn: by the office, or before the handheld started again
+    is_loaded: bool = False  # from the office, so that it stands for as long as its file
+
+    def carried(self, t_s: float, m_per_s: float) -> "Avoided":
+        """Widened by what the ice may have done. It starts from the sighting, so a wrong clock leaves no trace."""
+        if not self.seen:
+            return self
+        area = self.seen.area.buffer(m_per_s * abs(t_s - self.seen.t_s), join_style="mitre")
+        return self.model_copy(update={"area": area})
 
 
 class HandheldMap(_Part):
@@ -78,7 +89,7 @@ class HandheldMap(_Part):
     @property
     def heard(self) -> list[Avoided]:
         """The hazards that stakes have told of."""
-        return [each for each in self.hazards if each.kind in ("crevasse", "vanished")]
+        return [each for each in self.hazards if each.kind in ("crevasse", "vanished") and not each.is_loaded]
 
     @property
     def present_s(self) -> float:
@@ -112,6 +123,11 @@ class HandheldMap(_Part):
         times_s = sorted(word.until_s for word in self.clear if word.until_s > ground.t_s)
         until = " and in part until ".join(map(time_text, times_s))
         return f"{ground.clear_km2:,.2f} km² of ground clear, until {until}"
+
+    def carried(self, t_s: float, sheet: DataSheet) -> "HandheldMap":
+        """This blank map, with its bars wide enough for that time."""
+        hazards = [each.carried(t_s, sheet.terrain.max_speed_m_per_day / DAY_S) for each in self.hazards]
+        return self.model_copy(update={"hazards": hazards})
 
     def with_chart(self, chart: Chart, t_s: float, at: tuple[float, float]) -> "HandheldMap":
         """This blank map, with what a handheld has heard."""
@@ -152,10 +168,21 @@ def blank_map(name: str, ground: Ground) -> HandheldMap:
     )
 
 
+def with_bars(survey: Survey) -> HandheldMap:
+    """The blank map, and all that the record's links bar. It shows slow gaps days before any one stake can."""
+    ground, nothing = survey.at().ground(), shapely.Polygon()
+    fixed = Ground(0.0, survey.crs, survey.box, nothing, survey.fixed_hazards, ground.outline, 0, survey.map_scale)
+    blank, found = blank_map(survey.name, fixed), [(each.name, each.area) for each in ground.of_kind("crevasse")]
+    bars = [
+        Avoided(kind="crevasse", name=name, area=area, seen=Sighting(t_s=ground.t_s, area=area), is_loaded=True)
+        for name, area in (*found, ("possible gaps", ground.broken))
+        if not area.is_empty
+    ]
+    return blank.model_copy(update={"t_s": ground.t_s, "hazards": [*bars, *blank.hazards]})
+
+
 def from_chart(chart: Chart, t_s: float, at: tuple[float, float], survey: Survey) -> HandheldMap:
-    nothing, ice = shapely.Polygon(), survey.terrain.ice
-    ground = Ground(0.0, survey.crs, survey.box, nothing, survey.fixed_hazards, ice, map_scale=survey.map_scale)
-    return blank_map(survey.name, ground).with_chart(chart, t_s, at)
+    return with_bars(survey).carried(t_s, survey.sheet).with_chart(chart, t_s, at)
 
 
 def read_handheld_map(path: Path) -> HandheldMap:

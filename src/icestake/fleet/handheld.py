@@ -42,7 +42,7 @@ _NO_FIX = "no GPS fix, so no hazard can be warned of"
 
 
 class MapTable(Table):
-    ground: str = Field(min_length=1)  # the blank map that `provision` writes
+    ground: str = Field(min_length=1)  # the blank map that `provision` writes, or the office's with its bars
     file: str = Field(default="map.json", min_length=1)
     page: str = Field(default="map.html", min_length=1)
     route: str = Field(default="route.gpx", min_length=1)
@@ -68,9 +68,7 @@ def run(path: Path, say: Callable[[str], None]) -> None:
     """Never returns."""
     file = read_document(path, HandheldFile)
     config, paths = config_of(file, path), {key: path.parent / name for key, name in file.map.model_dump().items()}
-    blank, devices = read_handheld_map(paths["ground"]), config.devices
-    if blank.box != config.told.box:
-        raise UserError(f"{paths['ground']} is of another survey than {path}")
+    blank, devices = _read_ground(paths["ground"], config.told.box), config.devices
     for key, suffixes in (("file", [".json"]), ("page", [".html", ".htm"])):
         check_destination(paths[key], suffixes)
         refuse_own_file(paths[key], [], [path, paths["ground"], paths["route"]])
@@ -86,6 +84,12 @@ def run(path: Path, say: Callable[[str], None]) -> None:
         while True:
             radio = Radio(radio_port, updates.config.told, clock, signer)
             Console(updates, clock, radio, receiver, blank, paths, say).live()
+
+
+def _read_ground(path: Path, box: tuple[float, float, float, float]) -> HandheldMap:
+    if (ground := read_handheld_map(path)).box != box:
+        raise UserError(f"{path} is of another survey than this handheld's file")
+    return ground
 
 
 class Console:
@@ -182,7 +186,16 @@ class Console:
         is_sure = self._knows_the_time(clock_s, timer_s) and not self._is_lost
         if now_s >= 0 and self._fix:
             self._listen(now_s, [each._replace(t_s=each.t_s + now_s - timer_s) for each in heard], is_sure)
+        self._load_ground()
         self._show(self._draw(max(now_s, 0.0), is_sure))
+
+    def _load_ground(self) -> None:
+        """The office may have sent newer bars. If the file cannot be read, the last ones stand."""
+        try:
+            self._blank = _read_ground(self._paths["ground"], self._told.box)
+            self._warn("ground", "")
+        except UserError as error:
+            self._warn("ground", "the office's bars may be out of date", f": {error}")
 
     def _start_again(self) -> None:
         """To a clock that was set back, old news seems fresh. So only the hazards are kept."""
@@ -217,7 +230,8 @@ class Console:
         speedup = self._clock.speedup
         age_s = self._clock.now_s() + self._time.lead_s - now_s
         stamp = Stamp(unix_s=time.time() - age_s / speedup, speedup=speedup, every_s=self._told.round_s / speedup)
-        live = self._blank.model_copy(update={"t_s": now_s, "at": self._at, "stamp": stamp})
+        live = self._blank.carried(now_s, self._told.sheet)
+        live = live.model_copy(update={"t_s": now_s, "at": self._at, "stamp": stamp})
         if self._handheld:
             live = live.with_chart(self._handheld.chart(), now_s, self._at)
         if not is_sure:

@@ -24,15 +24,11 @@ class SavedBars:
             self._bars = [
                 (each, Sighting(t_s=seen.t_s, area=piece))
                 for each, seen in self._bars
-                for piece in polygons_of(seen.area - self._widened(Sighting(t_s=live.t_s, area=drawn), seen.t_s))
+                for piece in polygons_of(
+                    seen.area - drawn.buffer(self._m_per_s * abs(live.t_s - seen.t_s), join_style="mitre")
+                )
             ]
 
     def added_to(self, live: HandheldMap) -> HandheldMap:
-        bars = [
-            each.model_copy(update={"area": self._widened(seen, live.t_s), "seen": seen}) for each, seen in self._bars
-        ]
+        bars = [each.model_copy(update={"seen": seen}).carried(live.t_s, self._m_per_s) for each, seen in self._bars]
         return live.model_copy(update={"hazards": [*bars, *live.hazards]})
-
-    def _widened(self, seen: Sighting, t_s: float) -> shapely.Geometry:
-        """By what the ice may have done since. It starts from the sighting, so a wrong clock leaves no trace."""
-        return seen.area.buffer(self._m_per_s * abs(t_s - seen.t_s), join_style="mitre")
