@@ -8,6 +8,8 @@ from scipy.interpolate import RegularGridInterpolator
 from benchmarks import staged
 from benchmarks.gaps.draw import TEMPOS, Story
 from benchmarks.gaps.judge import play
+from benchmarks.gaps.rough import Trial
+from icestake.field.links.seam_fit import fit_windows
 from icestake.field.survey import Survey
 from icestake.field.zones.inspections import record_inspection
 from icestake.stake.ports import DAY_S
@@ -79,8 +81,16 @@ def test_a_slow_gaps_bar_ends_only_if_it_is_seen_to_shut(tmp_path, fate):
 
 
 @pytest.mark.parametrize("seed", [0, 3])
-def test_a_gap_of_a_metre_that_took_a_season_in_rough_flow_is_barred(tmp_path, seed):
-    """Velocities are drawn on a 100 m grid, and vary by 2 cm a day from cell to cell."""
+def test_a_gap_of_a_metre_that_took_a_season_in_rough_flow_is_barred(tmp_path, monkeypatch, seed):
+    """Velocities are drawn on a 100 m grid, and vary by 2 cm a day from cell to cell.
+
+    Such ice could hide 2 m anywhere, which closes all of it. That rule is left out, to show that the gap is seen.
+    """
+
+    def fit(windows):
+        return (fits := fit_windows(windows))._replace(is_unsure=np.zeros_like(fits.is_unsure))
+
+    monkeypatch.setattr("icestake.field.links.seams.fit_windows", fit)
     xy = staged.grid(12, 12, rng := np.random.default_rng(seed))
     cells = RegularGridInterpolator([np.arange(-100, 700, 100)] * 2, rng.normal(0, 0.02, (8, 8, 2)), "cubic")
     flow = staged.Flow(xy, 0, 0.0105, length_m=150, velocity=cells(xy))
@@ -93,6 +103,25 @@ def test_no_part_of_a_slow_gap_between_two_listed_ones_is_clear(tmp_path):
     play(story := Story(431, TEMPOS["season"]), tmp_path)
     ground = Survey([tmp_path / "run"]).at().ground()
     assert not sum(ground.clear.intersection(gap.line(ground.t_s, ground.t_s)).length for gap in story.gaps)
+
+
+def test_all_of_five_gaps_side_by_side_are_barred_at_a_metre(tmp_path):
+    play(story := Story(2010, TEMPOS["season"]), tmp_path)
+    ground = Survey([tmp_path / "run"]).at(52.5 * DAY_S).ground()
+    assert not sum(ground.clear.intersection(gap.line(ground.t_s, 50.5 * DAY_S)).length for gap in story.gaps)
+
+
+def test_no_gap_of_2_m_is_clear_in_a_field_on_ice_that_shears_and_shrinks(tmp_path):
+    moment, gaps = Trial("field", 30, 3, 2.0).played(tmp_path)
+    clear = moment.ground().clear
+    assert len(gaps) > 7 and not shapely.intersects(clear, gaps).any() and clear.area > 300_000
+
+
+@pytest.mark.parametrize("rows", [2, 3])
+def test_a_traverse_that_only_shears_stays_clear(tmp_path, rows):
+    xy = staged.grid(14, rows, np.random.default_rng(rows), 0.2)
+    early, late = grounds(write(tmp_path, lambda hour: sheared(xy, hour, 0.003), 720, 2), 48, 720)
+    assert late.clear.area > 0.9 * early.clear.area
 
 
 @pytest.mark.parametrize(("jitter", "is_clear"), [(0.35, True), (0.02, False)], ids=["scattered", "in rows"])

@@ -13,6 +13,11 @@ _FEWEST_ACROSS = 3
 _HARMLESS_M = 0.3  # the line that is sought is the one whose banks have most surely parted by more
 _TURN = 0.05  # of the links' growth: what the errors of their directions make of a smooth flow
 _MOST_TURNED_M = 0.15  # of a jump's error is put down to that. More would excuse a gap of a metre
+# A gap of 2 m is ruled out where no line's jump, with one error more, reaches this: among others it is fitted as half.
+_UNSURE_M = 1.0
+_NOISE_SIGMAS = 6.0  # nor is a line held in doubt for less than so many errors from the noise alone
+_LONE = 0.7  # a gap that explains this share of what the flow leaves has no other beside it
+_CENTRAL = 0.5  # in spacings: a window judges the lines that pass so near its place
 _PERIODS = np.geomspace(0.5, 1.6, 16, dtype=np.float32)  # in spacings: between the gaps of the fields that are tried
 
 
@@ -31,6 +36,7 @@ class Fits(NamedTuple):
     jump_m: np.ndarray  # by which the banks of its line have parted, beyond the flow
     jump_error_m: np.ndarray
     is_across: np.ndarray  # that line, for each link
+    is_unsure: np.ndarray  # for each link: whether it crosses any line along which a gap of 2 m cannot be ruled out
     strain_m: np.ndarray  # of an even flow, in a spacing: along x, along y, and twice the shear
     strain_error_m: np.ndarray  # of the first two together
     grain: np.ndarray  # in noise variances: what the flow alone leaves unexplained, beyond the noise
@@ -50,16 +56,19 @@ def fit_windows(windows: Windows) -> Fits:
     basis, data = flow @ root.mT, growth_m * weight
     left = data - (basis @ (parts := basis.mT @ data[..., None]))[..., 0]
 
-    lines, is_across = np.zeros((len(a), 4)), np.zeros(a.shape, bool)
-    _best_lines(a, b, unit, basis, left, _NORMALS, lines, is_across)
-    (gain, jump_m, variance, _), unexplained, spare = lines.T, (left**2).sum(axis=1), count - is_used.sum(axis=1)
+    lines, (is_across, is_unsure) = np.zeros((len(a), 4)), np.zeros((2, *a.shape), bool)
+    unexplained, spare = (left**2).sum(axis=1), count - is_used.sum(axis=1)
+    turning = 1 + _TURN**2 * (data**2).sum(axis=1) / count
+    _best_lines(a, b, unit, basis, left, np.maximum(spare - 2, 1), turning, _NORMALS, lines, is_across, is_unsure)
+    gain, jump_m, variance, _ = lines.T
     misfit = np.maximum((unexplained - gain) / np.maximum(spare - 2, 1), 1)
-    turned = np.minimum(variance * (1 + _TURN**2 * (data**2).sum(axis=1) / count), _MOST_TURNED_M**2)
+    turned = np.minimum(variance * turning, _MOST_TURNED_M**2)
     jump_error_m = np.sqrt(np.maximum(variance * misfit, turned))
+    is_unsure &= is_across | (gain < _LONE * unexplained)[:, None]
     even, unevenness = root[:, :3, :3], ((data**2).sum(axis=1) - (parts[:, :3, 0] ** 2).sum(axis=1)) / (count - 3)
     strain_error_m = np.linalg.norm(even[..., 0] + even[..., 1], axis=1) * np.sqrt(np.maximum(unevenness, 1))
     strain_m = (even.mT @ parts[:, :3])[..., 0]
-    return Fits(jump_m, jump_error_m, is_across, strain_m, strain_error_m, unexplained - spare)
+    return Fits(jump_m, jump_error_m, is_across, is_unsure, strain_m, strain_error_m, unexplained - spare)
 
 
 def least_grain(windows: Windows) -> np.ndarray:
@@ -86,15 +95,18 @@ def _best_lines(
     unit: np.ndarray,
     basis: np.ndarray,
     left: np.ndarray,
+    spare: np.ndarray,
+    turning: np.ndarray,
     normals: np.ndarray,
     lines: np.ndarray,
     is_across: np.ndarray,
+    is_unsure: np.ndarray,
 ) -> None:
     """Sweeps a line along each normal. Its sums change by one link whenever it passes a link's end."""
     count, terms = basis.shape[1:]
     ahead, smooth = np.empty(2 * count), np.empty((2, terms))
     for window in range(len(a)):
-        order = np.arange(2 * count)
+        order, unexplained = np.arange(2 * count), (left[window] ** 2).sum()
         for normal in normals:
             back = normal.conjugate()
             for link in range(count):
@@ -118,7 +130,7 @@ def _best_lines(
                 for term in range(terms):
                     smooth[0, term] += effect.real * basis[window, link, term]
                     smooth[1, term] += effect.imag * basis[window, link, term]
-                if across < _FEWEST_ACROSS or ahead[order[rank + 1]] == ahead[end]:
+                if across < 1 or ahead[order[rank + 1]] == ahead[end]:
                     continue
                 own_opens, own_both, own_slips = opens + 1e-3 * (opens + slips), both, slips + 1e-3 * (opens + slips)
                 for term in range(terms):
@@ -128,9 +140,16 @@ def _best_lines(
                 determinant = own_opens * own_slips - own_both**2
                 jump = (own_slips * on_open - own_both * on_slip) / determinant
                 slip = (own_opens * on_slip - own_both * on_open) / determinant
-                sigmas = (jump - _HARMLESS_M) * np.sqrt(determinant / own_slips)
-                if sigmas > lines[window, 3]:
-                    lines[window, 0], lines[window, 1] = jump * on_open + slip * on_slip, jump
-                    lines[window, 2], lines[window, 3] = own_slips / determinant, sigmas
+                gain, variance = jump * on_open + slip * on_slip, own_slips / determinant
+                noise = max(variance, min(variance * turning[window], _MOST_TURNED_M**2))
+                most_m = jump + np.sqrt(variance * max((unexplained - gain) / spare[window], 1.0))
+                is_central = ahead[end] <= _CENTRAL and ahead[order[rank + 1]] >= -_CENTRAL
+                if is_central and most_m > max(_UNSURE_M, _NOISE_SIGMAS * np.sqrt(noise)):
+                    for link in range(count):
+                        is_unsure[window, link] |= (ahead[count + link] > ahead[end]) != (ahead[link] > ahead[end])
+                sigmas = (jump - _HARMLESS_M) / np.sqrt(variance)
+                if across >= _FEWEST_ACROSS and sigmas > lines[window, 3]:
+                    lines[window, 0], lines[window, 1] = gain, jump
+                    lines[window, 2], lines[window, 3] = variance, sigmas
                     for link in range(count):
                         is_across[window, link] = (ahead[count + link] > ahead[end]) != (ahead[link] > ahead[end])

@@ -1,7 +1,8 @@
 """Places where the links have grown by enough to hold a gap of a metre, over any time, with or without readings.
 
 Shear changes links by far more, but smoothly, and it makes no new ground. A gap is a jump in the flow, and a field of
-gaps is ice whose area has grown. journal/crevasses/no-gap-of-a-metre-is-clear.md has the measurements.
+gaps is ice whose area has grown. Where the flow is too rough to show either, ground stays open only if a gap of 2 m can
+be ruled out. journal/crevasses/no-gap-of-a-metre-is-clear.md and ruling-out-two-metres.md have the measurements.
 """
 
 from collections.abc import Mapping, Sequence
@@ -66,6 +67,7 @@ class _Levels(NamedTuple):
 class _Look(NamedTuple):
     sure: Seams
     faint: Seams  # where the ice has gained half the room, or the jump is less sure
+    unsure: Seams  # where the flow is too rough to rule out a gap of 2 m
     settled: np.ndarray
 
 
@@ -117,7 +119,8 @@ class SeamSearch:
         link = self._links.pairs.searchsorted(faint.pair)
         faint = faint.take(np.isin([faint.stake, self._links.a[link], self._links.b[link]], field).sum(axis=0) >= 2)
         settled = np.concatenate([each.settled for each in looks])
-        return Seams.joined([sure, faint]), settled[share(np.isin(live, rows))[settled] >= _MOST]
+        unsure = [each.unsure for each in looks]
+        return Seams.joined([sure, faint, *unsure]), settled[share(np.isin(live, rows))[settled] >= _MOST]
 
     def suspects(self, found: Mapping[float, Seams], visits_s: Sequence[float]) -> Suspects:
         """The links of the seams that were `found` at each time. One that shows since a crew's visit is newer than it.
@@ -145,7 +148,7 @@ class SeamSearch:
         is_asked = is_used.sum(axis=1) >= _FEWEST_AROUND
         is_still = is_asked & ((is_used & (np.abs(grown_m) > _JUMP_M)).sum(axis=1) < 2)
         if not len(own := np.flatnonzero(is_asked & ~is_still)):
-            return _Look(Seams.joined([]), Seams.joined([]), stakes[is_still])
+            return _Look(none := Seams.joined([]), none, none, stakes[is_still])
 
         # In this form, an even strain of any size is linear in the links' present directions.
         growth_m = (grown_m - grown_m**2 / (2 * np.maximum(now.range_m[near], 1))) / share
@@ -161,6 +164,7 @@ class SeamSearch:
             return (fits.jump_m > np.maximum(_JUMP_M, sure_m))[:, None] & is_across
 
         is_barred, is_faint = parted(least_m), parted(_AMONG_SIGMAS * fits.jump_error_m)
+        is_unsure = fits.is_unsure & (away <= _CORE)
         away[grown_m[own] < _ROOM_M / 2] = np.inf
         is_field = spread_m > _ROOM_M
         is_field[is_field] = ~_are_smooth(Windows(*(each[is_field] for each in windows)), fits.grain[is_field])
@@ -173,7 +177,7 @@ class SeamSearch:
             link, grown = near[own[window], rank], grown_m[own[window], rank]
             return Seams(stakes[own[window]], links.pairs[link], then.t_s[link], then.range_m[link], grown)
 
-        return _Look(seams(is_barred), seams(is_faint), stakes[is_still])
+        return _Look(seams(is_barred), seams(is_faint), seams(is_unsure), stakes[is_still])
 
 
 def _spread_m(fits: Fits, spacing_m: np.ndarray) -> np.ndarray:
