@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from icestake.field.crevasses.sudden import blocks
+from icestake.field.crevasses.sudden import blocks, events, is_block
 from icestake.field.links.histories import Histories
 from icestake.field.links.holes import Cuts, find_holes
 from icestake.field.links.leaps import find_leaps
@@ -22,9 +22,17 @@ def find_cuts(ranging: Ranging, t_s: float, xy: np.ndarray, range_m: float) -> S
     """At new holes, and round blocks."""
     leaps = find_leaps(ranging)
     holes, narrow = find_holes(leaps, xy), leaps.steps()
-    steps = uncut(Steps.joined(ranging.steps, uncut(narrow, _at(ranging.steps))), holes)
-    moved = blocks(ranging._replace(steps=steps), t_s, xy, range_m)
-    cuts = _round_means(Cuts.joined(holes, *(rim(block, ranging.links) for block in moved)), ranging.links)
+    every = Steps.joined(ranging.steps, uncut(narrow, _at(ranging.steps)))
+    steps, missed, scattered = uncut(every, holes), [], Cuts(holes.link[:0], holes.t_s[:0])
+    for visit, _ in events(ranging._replace(steps=every), t_s, xy, range_m, slack_s=1.0):
+        left = uncut(visit, holes)
+        if 0 < len(left.link) < len(visit.link) / 2:  # these are of further holes, which were not found one by one
+            scattered = Cuts.joined(scattered, rim(left, ranging.links))
+        elif is_block(left, ranging.links, xy):
+            missed.append(left)
+    moved = blocks(ranging._replace(steps=uncut(steps, scattered)), t_s, xy, range_m)
+    rims = (rim(each, ranging.links) for each in (*moved, *missed))
+    cuts = _round_means(Cuts.joined(holes, scattered, *rims), ranging.links)
     return Sorted(cuts, moved, uncut(steps, cuts))
 
 

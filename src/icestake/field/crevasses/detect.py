@@ -38,6 +38,9 @@ MIN_RATE_M_PER_DAY = 0.01
 FALSE_PER_KM2_MONTH = 0.3  # an upper bound from seasons on the Aletsch Glacier's velocities; see docs/field.md
 _NOISE_LINES = 0.05  # that ranging noise alone should send to the test against rough flow, whatever the survey's size
 _NOISE_SIGMAS, _ROUGH_SIGMAS = 4.0, 8.0  # that test; the roughness of real ice has long tails
+_CLEAR_OF_ROUGH = (
+    1.6  # times that test. Sound ice drew no clearer line: journal/crevasses/lines-that-rough-ice-draws.md
+)
 # A short crack's own test. See journal/crevasses/young-crevasses.md.
 _HINTED_SIGMAS, _MOST_SLIP, _FEWEST_HINTED = 4.4, 3.0, 20
 _LEFT_SHARE = 0.5  # of an opening must remain when any one stake is let move freely, or a gain's earlier rate is added
@@ -73,7 +76,7 @@ class Sighting(NamedTuple):
     jump: Jump | None = None  # if it opened wide at once
     drift: Drift | None = None  # up to the inventory's search, if that is a later one
     stands: Stands | None = None  # likewise
-    is_among_holes: bool = False  # and so faint that a few more, which were not found, could have made it
+    is_faint: bool = False  # so that rough flow, or a few new holes that were not found, could have made it
 
     @property
     def is_suspected(self) -> bool:
@@ -206,9 +209,11 @@ def _sighted(
         banks = banks_of(candidate.line, xy, scale_m)
         near = np.array(others, object)[shapely.dwithin(np.array(others, object), candidate.line, 2 * scale_m)]
         banks, gape = settle(banks, flow := Flow(banks, on(banks, slopes), list(near)))
-        asked = np.sqrt(noise_sigmas**2 * (gape.sigma**2 - gape.rough**2) + (_ROUGH_SIGMAS * gape.rough) ** 2)
+        noise, rough = noise_sigmas**2 * (gape.sigma**2 - gape.rough**2), (_ROUGH_SIGMAS * gape.rough) ** 2
+        strength = gape.opening / np.sqrt(noise + rough)
         across, rate = banks.across(rates.a, rates.b), Interval.around(gape)
-        return Sighting(candidate.line, candidate.hazard, across, banks, rate, gape.opening / asked), gape, flow
+        is_faint = bool(strength < _CLEAR_OF_ROUGH and rough > noise)
+        return Sighting(candidate.line, candidate.hazard, across, banks, rate, strength, is_faint=is_faint), gape, flow
 
     if candidate.is_hint and len(on(banks_of(candidate.line, xy, scale_m), slopes).a) < _FEWEST_HINTED:
         return None

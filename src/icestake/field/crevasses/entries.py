@@ -5,15 +5,18 @@ from typing import NamedTuple
 import numpy as np
 import shapely
 from scipy.spatial import cKDTree
+from shapely.ops import substring
 
+from icestake.field.crevasses.cuts import uncut
 from icestake.field.crevasses.detect import Sighting
 from icestake.field.crevasses.opening import Jump, Relink
 from icestake.field.links.histories import Histories
+from icestake.field.links.holes import Cuts
 from icestake.stake.ports import DAY_S
 
 _CARRIERS = 5  # a point moves with the median of its nearest stakes
 _EARLIER_S = DAY_S  # a sighting whose links were read so much sooner measures what the others missed
-_MOST_LINKS = 2 / 3  # of those that grew behind a block: with so many across a crevasse, it broke away there
+_MOST_LINKS = 2 / 3  # of those that grew behind a block: with so many across a sudden gap, that may be the same
 _NEW_SHARE = 0.3  # of a sighting's line: with so much outside the known strip, it adds to the crevasse
 
 
@@ -42,19 +45,36 @@ class Entry(NamedTuple):
         sightings = [each.relinked(new) for each in self.sightings]
         return self._replace(sightings=sightings, jumps=[each.relinked(new) for each in self.jumps])
 
+    def in_hindsight(self, cuts: Cuts) -> "Entry":
+        """A jump is only suspected once later readings have shown it to be a move. Sure evidence then comes first."""
+
+        def judged(jump: Jump) -> Jump:
+            is_move = 2 * len(uncut(jump.steps, cuts).link) < len(jump.steps.link)
+            return jump._replace(width_m=jump.width_m._replace(low=0.0), is_sure=False) if is_move else jump
+
+        sightings = [each._replace(jump=each.jump and judged(each.jump)) for each in self.sightings]
+        sightings.sort(key=lambda each: each.is_suspected)
+        jumps = [each for each in map(judged, self.jumps) if each.is_sure or sightings[0].is_suspected]
+        return self._replace(sightings=sightings, jumps=jumps)
+
     def hazard(self, xy: np.ndarray) -> shapely.Geometry:
         strips = [(each.drift, _strip([each], xy)) for each in self.sightings]
         return shapely.union_all([drift.swept(strip) if drift else strip for drift, strip in strips])
 
     def line(self, xy: np.ndarray) -> shapely.LineString:
-        return carried_shape(self.sightings[0].line, self.sightings[0], xy)
+        """No longer than its banks: a short crack that is fitted among few stakes may run on far past them."""
+        best = self.sightings[0]
+        line, at_m = best.line, shapely.line_locate_point(best.line, shapely.points(best.banks.xy))
+        if len(at_m) and 0 < np.ptp(at_m) < line.length:
+            line = substring(line, at_m.min(), at_m.max())
+        return carried_shape(line, best, xy)
 
 
 def joined(same: list[Entry], sighting: Sighting, t_s: float, xy: np.ndarray, links: Histories) -> Entry:
     """Entries that one sighting shows to be the same crevasse become the first of them."""
     every = [*(each for entry in same for each in entry.sightings), sighting]
     if not are_unsure(every):
-        every = [each._replace(is_among_holes=False) for each in every]
+        every = [each._replace(is_faint=False) for each in every]
     sightings = _telling(every, xy, links, t_s)
     jumps = _successive([sighting.jump, *(jump for entry in same for jump in entry.jumps)])
     first_seen_s = min(same[0].first_seen_s, jumps[0].known_s if jumps else t_s)
@@ -62,8 +82,8 @@ def joined(same: list[Entry], sighting: Sighting, t_s: float, xy: np.ndarray, li
 
 
 def are_unsure(sightings: list[Sighting]) -> bool:
-    """Whether a crew could have made them all."""
-    return all(each.is_suspected or each.is_among_holes for each in sightings)
+    """Whether a crew, or rough flow, could have made them all."""
+    return all(each.is_suspected or each.is_faint for each in sightings)
 
 
 def is_same(new: Sighting, known: list[Sighting], xy: np.ndarray) -> bool:
@@ -72,9 +92,9 @@ def is_same(new: Sighting, known: list[Sighting], xy: np.ndarray) -> bool:
 
 def _is_same(new: Sighting, old: Sighting, xy: np.ndarray) -> bool:
     """Whether most of the shorter of the two lies in the other's strip, or the steps of one explain the other."""
-    if new.is_suspected != old.is_suspected:  # a block's rim may cross a crevasse, or run beside it
-        rim, crevasse = (new, old) if new.is_suspected else (old, new)
-        return bool(np.isin(rim.links, crevasse.links).mean() >= _MOST_LINKS)
+    if new.is_suspected != old.is_suspected:  # what may be a crew's work is never added to what was measured
+        rim, other = (new, old) if new.is_suspected else (old, new)
+        return bool(other.jump and np.isin(rim.links, other.links).mean() >= _MOST_LINKS)
     return bool(
         ((new.jump or old.jump) and np.isin(new.links, old.links).any())
         or new.line.intersection(_strip([old], xy)).length > new.line.length / 2

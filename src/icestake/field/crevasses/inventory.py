@@ -59,6 +59,8 @@ class Crevasse(NamedTuple):
     m_per_day: Interval
     links: np.ndarray  # across it, as rows of the rates
     history: list[tuple[float, Interval]]  # of `opening_m`
+    has_rate: bool = True  # or else `m_per_day` is 0, give or take all that the speed bound allows
+    unmeasured_s: float = 0.0  # in which its stakes were moved. Whatever it opened by then is missing from its value
 
 
 class Stock(NamedTuple):
@@ -74,6 +76,8 @@ class _Measures(NamedTuple):
     opening_m: Interval
     m_per_day: Interval
     history: list[tuple[float, Interval]]
+    has_rate: bool
+    unmeasured_s: float
 
 
 class _Listing(NamedTuple):
@@ -120,12 +124,11 @@ class Inventory:
             banks = [each.banks for each in entry.sightings if not each.jump]
             return reduce(np.union1d, (read[each.across(links.a[read], links.b[read])] for each in banks), entry.links)
 
-        return [
-            Crevasse(
-                each.id, each.first_seen_s, state, each.line(drawn), each.hazard(drawn), width, rate, across(each), past
-            )
-            for each, (state, width, rate, past) in zip(entries, measures, strict=True)
-        ]
+        def listed(entry: Entry, measured: _Measures) -> Crevasse:
+            shapes = {"line": entry.line(drawn), "hazard": entry.hazard(drawn), "links": across(entry)}
+            return Crevasse(entry.id, entry.first_seen_s, **shapes, **measured._asdict())
+
+        return list(map(listed, entries, measures))
 
     def replay(self, times_s: Sequence[float], carried: Sequence[np.ndarray | None]) -> list[list[Crevasse]]:
         """What `at` gives at each of these rising times. Only the last has their history."""
@@ -340,20 +343,25 @@ class Inventory:
         ranging = self._ranging_at(t_s)
         places = {search.t_s: search.xy for search in stock.searches}
         cuts = Cuts.joined(find_cuts(ranging, t_s, known_xy, self._range_m).cuts, overshoots(ranging))
+        entries = [each.in_hindsight(cuts) for each in stock.entries]
 
         def describe(entry: Entry) -> _Measures:
-            others = [other.sightings[0] for other in stock.entries if other is not entry]
-            gauges = [_gauge(sighting, others, ranging, cuts, places, entry.jumps) for sighting in entry.sightings]
-            measured = [(gauge.total_m(t_s), gauge.rate_m_per_day(t_s)) for gauge in gauges]
+            is_sure = not entry.sightings[0].is_suspected
+            own = [each for each in entry.sightings if not (is_sure and each.is_suspected)]
+            others = [other.sightings[0] for other in entries if other is not entry]
+            others = [each for each in others if not (is_sure and each.is_suspected)]
+            gauges = [_gauge(sighting, others, ranging, cuts, places, entry.jumps) for sighting in own]
+            measured = [(gauge.total_m(t_s), gauge.rate_m_per_day(t_s) or gauge.any_rate) for gauge in gauges]
             widest = int(np.argmax([measured[0][0].value, *(total.low for total, _ in measured[1:])]))
             (opening_m, m_per_day), gauge = measured[widest], gauges[widest]
             times_s = np.linspace(gauge.first_s, t_s, history_points + 1)[1:-1].round().tolist()
             history = [*((then_s, gauge.total_m(then_s)) for then_s in times_s), (t_s, opening_m)]
             if are_unsure(entry.sightings):
                 history = [(then_s, width_m._replace(low=0.0)) for then_s, width_m in history]
-            return _Measures(_state(entry, measured, m_per_day, t_s), history[-1][1], m_per_day, history)
+            more = gauge.rate_m_per_day(t_s) is not None, gauge.unmeasured_s(t_s)
+            return _Measures(_state(entry, measured, m_per_day, t_s), history[-1][1], m_per_day, history, *more)
 
-        return _Listing(stock.entries, xy, on_cores(describe, stock.entries, _MEASURE_S * (history_points + 4)))
+        return _Listing(entries, xy, on_cores(describe, entries, _MEASURE_S * (history_points + 4)))
 
 
 def _numbered(stock: Stock) -> Stock:

@@ -1,13 +1,15 @@
 """How far a crevasse has opened, and how fast it is opening, with 95% intervals."""
 
 from collections.abc import Callable, Sequence
-from functools import cached_property
+from functools import cached_property, reduce
+from itertools import starmap
 from typing import NamedTuple
 
 import numpy as np
 import shapely
 
 from icestake.field.crevasses.jerks import Jerk, without_jerks
+from icestake.field.crevasses.legs import Span, legs_between, moves_across
 from icestake.field.crevasses.neighbours import whole_parting
 from icestake.field.crevasses.opening_rate import Gape, links_on, measure
 from icestake.field.crevasses.parts import Parts
@@ -20,7 +22,7 @@ _SHAPE_ERROR = 0.15  # the gap is not quite the ellipse that is fitted
 # A faint sighting has stakes on the wrong bank, which can only hide a share of the opening.
 # See journal/crevasses/young-crevasses.md.
 _STRENGTHS, _HIDDEN_SHARES = (1.0, 3.0), (0.5, 0.0)
-_GRAINY = 4.0  # banks with less grain have no other gaps
+_GRAINY = 4.0  # the banks of a clear line have no other gaps if they have less grain
 _MOST_MORE = 2.0  # times what is measured: the most that gaps beside it are taken to hide
 _LEVEL_S = 3 * DAY_S  # a link's length at a time comes from a line through its readings this near
 _DIRECTION_ERROR = 0.03  # of links, from their ends' published places; it turns shear into a change of length
@@ -30,9 +32,8 @@ _LEAST_SPREAD = 0.03  # of the times of a line's readings, as a share of its spa
 _BENT = 2.0
 _LEAST_LINKS = 2
 _OFF_SIGMAS = 3.0  # by which the readings nearest to a time may together lie off the lines through that time
-# The error of its pace while stakes change holes. See journal/crevasses/a-new-hole-was-taken-for-ice.md.
-_UNREAD_M_PER_DAY = 0.1
-_VAGUE_M = _UNREAD_M_PER_DAY * _LEVEL_S / DAY_S  # a leg with a larger error tells less than the pace does
+_UNREAD_M_PER_DAY = 0.1  # by which it may open faster while its stakes are moved than it did before
+_VISIT_S = DAY_S / 2  # holes that were left within this time of each other were left at one visit of a crew
 _NARROWED = 0.75
 _BACK_M = 1.0  # a jump is undone once its links are this near their old lengths
 
@@ -126,6 +127,7 @@ class Gauge:
     """
 
     last_s: float
+    _moves: list[Span]
 
     def __init__(
         self,
@@ -146,10 +148,11 @@ class Gauge:
         self._across = parts.banks.crossed_by(links.a, links.b)
         links, self._jerks = without_jerks(links, self._across, ranging.sigma_m, ranging.fastest_m_per_day)
         self._links = links
-        self._base_m = jump.width_m if jump else Interval(0.0, 0.0, 0.0)
+        self._base_m, self._missed_s = jump.width_m if jump else Interval(0.0, 0.0, 0.0), 0.0
         if jump:
             then_s = float(jump.steps.from_s.max())
             earlier = Gauge(parts, others, ranging, t_s, places, jumps[:-1], then_s)
+            self._missed_s = earlier.unmeasured_s(then_s)
             if (opened_m := earlier.total_m(min(earlier.last_s, then_s))).low > 0:
                 self._base_m = Interval(*np.add(self._base_m, opened_m).tolist())
         self._owner = np.repeat(np.arange(len(links)), np.diff(links.offsets))
@@ -158,7 +161,7 @@ class Gauge:
         sizes = np.diff(links.offsets)
         read = self._across & (sizes > 1)
         first_s, last_s = links.t_s[links.offsets[:-1][read]], links.t_s[links.offsets[1:][read] - 1]
-        self.first_s, self.last_s, self._near_s = t_s, t_s, _LEVEL_S
+        self.first_s, self.last_s, self._near_s, self._moves = t_s, t_s, _LEVEL_S, []
         if jump:
             self.first_s = self.last_s = jump.t_s
         if read.any():
@@ -166,41 +169,72 @@ class Gauge:
             newest_s = np.maximum.reduceat(last_s, np.unique(parts.link[read], return_index=True)[1])  # of each link
             self.first_s, self.last_s = _baseline_s(first_s, gap_s), float(np.quantile(newest_s, 0.75))
             self._near_s = max(min(_LEVEL_S, (self.last_s - self.first_s) / 3), 2.5 * gap_s)
+            self._moves = moves_across(links, parts.link, self._across, max(1.5 * gap_s, _VISIT_S))
 
     def total_m(self, t_s: float) -> Interval:
-        """Since the first readings across it, and never below 0. After the last, it may have gone on as it was."""
-        value, low, high = self._interval(_added(self._change(self.first_s, min(t_s, self.last_s)), self._jerked(t_s)))
-        value, low, high = np.add((value, low, high), self._base_m).tolist()
+        """Since the first readings across it, and never below 0. After the last, it may have gone on as it was.
+
+        The value leaves out whatever it did while its stakes were moved. The interval allows for its earlier pace.
+        """
+        legs = legs_between(self._moves, self.first_s, min(t_s, self.last_s))
+        measured = self._interval(reduce(_added, starmap(self._change, legs), self._jerked(t_s)))
+        value, low, high = np.add(measured, self._base_m).tolist()
+        for (from_s, to_s), pace in zip(self._moves, self._paces, strict=True):
+            days = max(min(to_s, t_s) - from_s, 0) / DAY_S
+            low, high = low + min(pace.value, 0) * days, high + (max(pace.high, 0) + _UNREAD_M_PER_DAY) * days
         if self._jump and 0 < (share := self._jump.share_left(self._parts, t_s)) < _NARROWED:
             # The links that it tore were not read while it was wide, so they do not show that it has narrowed.
             value, low = share * self._base_m.value, min(low, _NARROWED * share * self._base_m.low)
             high = max(high, share * self._base_m.high)
-        if t_s > self.last_s and (rate := self._last_rate or (self._jump and self._any_rate)):
+        if t_s > self.last_s and (rate := self._last_rate or (self._jump and self.any_rate)):
             days = (t_s - self.last_s) / DAY_S
             low, high = low + (rate.high < 0) * rate.low * days, high + max(rate.high, 0) * days
         # A measure below 0 does not make the width surer than its own standard error.
         return Interval(max(value, 0.0), max(low, 0.0), max(high, (high - value) / 2))
 
-    def rate_m_per_day(self, t_s: float) -> Interval:
-        fresh = t_s - self.last_s <= OUT_OF_DATE_S + self._near_s
-        return (fresh and self._last_rate) or self._any_rate
+    def unmeasured_s(self, t_s: float) -> float:
+        """How long its stakes have been between holes, in all."""
+        return self._missed_s + sum(max(min(to_s, t_s) - from_s, 0.0) for from_s, to_s in self._moves)
+
+    def rate_m_per_day(self, t_s: float) -> Interval | None:
+        """None unless recent readings give one."""
+        return self._last_rate if t_s - self.last_s <= OUT_OF_DATE_S + self._near_s else None
 
     @property
-    def _any_rate(self) -> Interval:
+    def any_rate(self) -> Interval:
         return Interval(0.0, -self._fastest_m_per_day, self._fastest_m_per_day)
 
     @cached_property
+    def _paces(self) -> list[Interval]:
+        """Just before each move."""
+        rates = (self._rate_of(self._lines(from_s, _RATE_S, self._links.t_s <= from_s)) for from_s, _ in self._moves)
+        return [Interval.around(rate or Gape(0.0, _UNREAD_M_PER_DAY, 0.0)) for rate in rates]
+
+    @cached_property
+    def _is_current(self) -> np.ndarray:
+        """A mask of the readings since the last move, between holes that are still in use. No other gives a rate."""
+        links, since_s = self._links, max((from_s for from_s, _ in self._moves), default=-np.inf)
+        lately_s = np.full(len(links), self.last_s - self._near_s)
+        is_left = links.last_by(np.arange(len(links)), lately_s) == links.offsets[1:] - 1
+        is_left |= np.diff(self._parts.link, append=-1) == 0
+        return ~is_left[self._owner] & (links.t_s > since_s)
+
+    @cached_property
     def _last_rate(self) -> Interval | None:
-        """The mean over ten days, unless the pace has changed in them."""
-        long, short = (self._rate(span_s) for span_s in (max(_RATE_S, self._near_s), self._near_s))
-        long = (long and self._new_pace()) or long
-        if long and short and abs(short.opening - long.opening) > _CHANGE_SIGMAS * short.sigma:
-            return self._interval(short)
-        return self._interval(long) if long else None
+        """The mean over ten days, unless the pace has changed in them, or the last three do not show it moving."""
+        spans_s = max(_RATE_S, self._near_s), self._near_s
+        long, short = (self._rate_of(self._lines(self.last_s, span_s, self._is_current)) for span_s in spans_s)
+        if not long or not short or (self._moves and np.isinf(self._moves[-1][1])):
+            return None
+        long = self._new_pace() or long
+        mean, lately = self._interval(long), self._interval(short)
+        has_changed = abs(short.opening - long.opening) > _CHANGE_SIGMAS * short.sigma
+        return lately if has_changed or lately.low <= 0 < mean.low or mean.high < 0 <= lately.high else mean
 
     def _new_pace(self) -> Gape | None:
         """The rate since the time from which it differs most surely from the earlier one, if it does."""
-        links, clearest, since = self._links.without(self._links.t_s < self.last_s - _RATE_S), _GAIN_SIGMAS, None
+        links = self._links.without(~self._is_current | (self._links.t_s < self.last_s - _RATE_S))
+        clearest, since = _GAIN_SIGMAS, None
         ranging, xy = self._ranging._replace(links=links), self._where(self.last_s)
         for days in _KINK_DAYS:
             gains = gains_since(
@@ -218,14 +252,6 @@ class Gauge:
             value, low + self._hidden * min(value, 0), high + max(self._hidden * value, (1 + _SHAPE_ERROR) * gape.more)
         )
 
-    def _rate(self, span_s: float) -> Gape | None:
-        """Holes that were left days ago say nothing of now, though their longer lines would outweigh the new."""
-        lines, links = self._lines(self.last_s, span_s), self._links
-        is_replaced = np.diff(self._parts.link, append=-1) == 0
-        since_s = self.last_s - np.where(is_replaced, self._near_s / 2, self._near_s)
-        is_left = links.last_by(np.arange(len(links)), since_s) == links.offsets[1:] - 1
-        return self._rate_of(_Lines(*(np.where(is_left, np.nan, column) for column in lines)))
-
     def _rate_of(self, lines: _Lines) -> Gape | None:
         if self._crossing(lines).sum() < _LEAST_LINKS:
             return None
@@ -237,38 +263,33 @@ class Gauge:
         sigma = np.sqrt(variance + _DIRECTION_ERROR**2 * np.nanmean(change**2))
         links = links_on(self._banks, xy, self._links.a, self._links.b, change, sigma)
         gape = measure(self._banks, links, self._others)
-        if gape.grain < _GRAINY:
+        if gape.grain < _GRAINY and not self._hidden:  # a line in a field of gaps barely stands out, so it is faint
             return gape
         more = min(whole_parting(self._banks, links) - gape.opening, _MOST_MORE * gape.opening)
         return gape._replace(more=max(more, 0.0))
 
     def _change(self, from_s: float, to_s: float) -> Gape:
-        """In two legs, if shear or new holes have meanwhile replaced the links across it.
-
-        Through a leg that its links do not measure, it is taken to keep its pace.
-        """
-        first, last = self._levels(from_s), self._levels(to_s)
+        """Within one leg. It is taken in halves, if shear has meanwhile replaced the links across it."""
+        links = self._links
+        is_own = np.bincount(self._owner, (from_s <= links.t_s) & (links.t_s <= to_s), len(links)) > 0
+        is_own = is_own[self._owner] | (not self._moves)
+        first, last = self._levels(from_s, is_own), self._levels(to_s, is_own)
         at_first, at_last = self._crossing(first), self._crossing(last)
-        both = (at_first & at_last).sum()
-        if both < max(_LEAST_LINKS, max(at_first.sum(), at_last.sum()) / 2) and to_s - from_s > self._near_s:
-            return self._in_two_legs(from_s, to_s)
-        unknown = Gape(0.0, self._fastest_m_per_day * max(to_s - from_s, 0) / DAY_S / 2, 0.0)
+        both, is_long = (at_first & at_last).sum(), to_s - from_s > self._near_s
+        if both < max(_LEAST_LINKS, max(at_first.sum(), at_last.sum()) / 2) and is_long:
+            return self._in_halves(from_s, to_s)
+        unknown = Gape(0.0, self._fastest_m_per_day * (to_s - from_s) / DAY_S / 2, 0.0)
         if both < _LEAST_LINKS:
-            return unknown._replace(opening=self._at_its_pace_m(from_s, to_s))
+            return unknown
         xy = (self._where(from_s) + self._where(to_s)) / 2  # exact: a length changes along its mean direction
         change = self._measured(xy, last.length_m - first.length_m, first.length_variance + last.length_variance)
-        if self._jump and change.sigma > max(unknown.sigma, abs(change.opening) / 4):
-            return unknown
-        if change.sigma > _VAGUE_M and not self._jump:
-            off_m = change.opening - (paced_m := self._at_its_pace_m(from_s, to_s))
-            if abs(off_m) < _CHANGE_SIGMAS * change.sigma and to_s - from_s <= self._near_s:
-                return Gape(paced_m, min(float(np.hypot(change.sigma, off_m / 2)), max(unknown.sigma, _VAGUE_M)), 0.0)
-            if _says_nothing(change, unknown.sigma):
-                return self._in_two_legs(from_s, to_s) if to_s - from_s > self._near_s else unknown
-        unread_m = _UNREAD_M_PER_DAY * self._unread_s(np.flatnonzero(at_first & at_last), from_s, to_s) / DAY_S
-        return change._replace(sigma=float(np.hypot(change.sigma, unread_m)))
+        if self._jump:
+            return unknown if change.sigma > max(unknown.sigma, abs(change.opening) / 4) else change
+        if _says_nothing(change, unknown.sigma):
+            return self._in_halves(from_s, to_s) if is_long else unknown
+        return change
 
-    def _in_two_legs(self, from_s: float, to_s: float) -> Gape:
+    def _in_halves(self, from_s: float, to_s: float) -> Gape:
         return _added(self._change(from_s, (from_s + to_s) / 2), self._change((from_s + to_s) / 2, to_s))
 
     def _jerked(self, t_s: float) -> Gape:
@@ -282,35 +303,21 @@ class Gauge:
             total = _added(total, self._measured(self._where(then_s), change_m, variance))
         return total
 
-    def _at_its_pace_m(self, from_s: float, to_s: float) -> float:
-        """What a short leg adds at the rate that the readings round it show, if they show one."""
-        rate = self._rate_of(self._lines((from_s + to_s) / 2, 2 * self._near_s))
-        if not rate or _says_nothing(rate, 0.0) or abs(rate.opening) > self._fastest_m_per_day:
-            return 0.0
-        return rate.opening * max(to_s - from_s, 0) / DAY_S
-
-    def _unread_s(self, parts: np.ndarray, from_s: float, to_s: float) -> float:
-        """How far the lines of these parts reach beyond their readings, into the time of another hole."""
-        links, (_, whole, counts) = self._links, np.unique(self._parts.link, return_inverse=True, return_counts=True)
-        first_s, last_s = links.t_s[links.offsets[parts]], links.t_s[links.offsets[parts + 1] - 1]
-        unread_s = np.maximum(first_s - from_s, 0) + np.maximum(to_s - last_s, 0)
-        return float(np.median(unread_s * (counts[whole[parts]] > 1)))
-
     def _crossing(self, lines: _Lines) -> np.ndarray:
         return np.isfinite(lines.length_m) & self._across
 
-    def _levels(self, t_s: float) -> _Lines:
+    def _levels(self, t_s: float, is_used: np.ndarray) -> _Lines:
         """From the nearest readings alone if they lie off the lines across, or from ever nearer ones while those bend.
 
         A few readings from before an opening are outvoted by all those after it, so they are asked by themselves.
         """
         near_s = self._near_s
-        lines = self._lines(t_s, near_s)
+        lines = self._lines(t_s, near_s, is_used)
         if self._crossing(lines).any() and len(off := self._off_their_lines(lines, nearest := self._nearest(t_s), t_s)):
             return self._by_themselves(lines, nearest, off, t_s)
         while self._crossing(lines).any() and np.median(lines.misfit[self._crossing(lines)]) > _BENT:
             near_s *= 0.7
-            nearer = self._lines(t_s, near_s)
+            nearer = self._lines(t_s, near_s, is_used)
             if self._crossing(nearer).sum() < self._crossing(lines).sum() / 2:
                 break
             lines = nearer
@@ -345,9 +352,9 @@ class Gauge:
         variance[off] = 1 / self._weight[nearest[off]] + (lines.m_per_day[off] * days) ** 2
         return lines._replace(length_m=length_m, length_variance=variance)
 
-    def _lines(self, t_s: float, near_s: float) -> _Lines:
+    def _lines(self, t_s: float, near_s: float, is_used: np.ndarray) -> _Lines:
         links = self._links
-        near = np.abs(links.t_s - t_s) <= near_s
+        near = is_used & (np.abs(links.t_s - t_s) <= near_s)
         days, range_m, weight = (links.t_s[near] - t_s) / DAY_S, links.range_m[near], self._weight[near]
         count, total, on_days, on_days2, on_range, on_both, on_range2 = (
             np.bincount(self._owner[near], weight * term, len(links))

@@ -80,6 +80,16 @@ def in_parts(banks: Banks, stands: Stands, links: Histories, cuts: Cuts) -> Part
     a, b = (stands.at(end[link], own.t_s) for end in (links.a, links.b))
     keys = np.stack([link, a, b, cuts.count_before(link, own.t_s)])
     is_held = (a >= 0) & (b >= 0)
+    # After a cut, a link's ends are in their new holes, though it may take them days to find their places.
+    starts = np.flatnonzero(np.diff(keys[[0, 3]], prepend=-1).any(axis=0))
+    start = np.repeat(starts, np.diff(starts, append=len(link)))
+    held = np.append(np.flatnonzero(is_held), len(link))
+    first = held[held.searchsorted(start)]
+    early = np.flatnonzero(
+        (start > 0) & (link[start - 1] == link) & (np.arange(len(link)) < first) & (first < len(link))
+    )
+    early = early[start[first[early]] == start[early]]
+    keys[:, early], is_held[early] = keys[:, first[early]], True
     own, keys = own.without(~is_held), keys[:, is_held]
     firsts = np.flatnonzero(np.diff(keys, prepend=-1).any(axis=0))
     link, a, b, _ = keys[:, firsts]

@@ -127,7 +127,7 @@ def _holed(cuts: Cuts, links: Histories, stakes: int) -> np.ndarray:
 
 def _doubted_among(sighting: Sighting, is_holed: np.ndarray) -> Sighting:
     has_holes = is_holed[sighting.banks.stakes].sum() >= _FEWEST_HOLES
-    return sighting._replace(is_among_holes=bool(has_holes and sighting.strength < _HOLES_STRENGTH))
+    return sighting._replace(is_faint=True) if has_holes and sighting.strength < _HOLES_STRENGTH else sighting
 
 
 def _in_each_part(

@@ -20,8 +20,9 @@ from icestake.field.links.steps import Steps
 
 _TOGETHER = 2.0  # in radio ranges: steps this near each other, at one time, have one cause
 _MOSTLY = 0.75  # of a gap's steps lengthen their links; a slide shortens as many
-_SHRUNK = 0.4  # of the growth. A block shortens its links as much as it lengthens them, unless it is at the edge
-_APART = 16.0  # Hotelling's T squared between the places of the two kinds; chance gives it about once in a thousand
+# Of a block's steps, at least so many go against any one gap, with this share of all the change. Its sides and the
+# survey's edge keep that under a half. See journal/crevasses/widths-are-summed-between-moves.md.
+_FEWEST_CRUSHED, _CRUSHED = 3, 0.12
 _BEHIND = 0.6  # of its move: links that grew by less lie along a block's sides
 _OWN_STEPS = 4
 _ONE_SIDED = 0.4  # the least length of the mean direction of a bank stake's steps, from three on
@@ -39,7 +40,7 @@ def breaks(ranging: Ranging, t_s: float, xy: np.ndarray, range_m: float) -> Iter
         grew = own.after_m > own.before_m
         if not grew.all() and grew.any() and Interval.around(_aslant(own, links, xy, range_m)).low > 0:
             yield own
-        elif grew.any() and (grew.mean() >= _MOSTLY or _is_block(own, links, xy)):
+        elif grew.any() and (grew.mean() >= _MOSTLY or is_block(own, links, xy)):
             yield own.take(grew)
 
 
@@ -48,7 +49,7 @@ def blocks(ranging: Ranging, t_s: float, xy: np.ndarray, range_m: float) -> list
     # A mean of several results may lie partway through the move, so steps that follow each other belong together.
     links, found, rims = ranging.links, [], []
     for every, own in events(ranging, t_s, xy, range_m, slack_s=1.0):
-        if _is_block(own, links, xy):
+        if is_block(own, links, xy):
             found.append(every)
         elif len(own.link) >= _FEWEST_ASLANT:
             rims.append((every, own))
@@ -60,7 +61,7 @@ def blocks(ranging: Ranging, t_s: float, xy: np.ndarray, range_m: float) -> list
     group = connected_components(faces, directed=False)[1]
     for label in np.unique(group[fronts]):
         every, own = (Steps.joined(*steps) for steps in zip(*compress(rims, group == label), strict=True))
-        found += [every] * _is_block(own, links, xy)
+        found += [every] * is_block(own, links, xy)
     return found
 
 
@@ -96,16 +97,25 @@ def events(
         yield every, _between_banks(every, links, newest_s, xy)
 
 
-def _is_block(steps: Steps, links: Histories, xy: np.ndarray) -> bool:
-    """Links grow behind a block and shrink before it. Along a line that slips, the two kinds lie among each other."""
-    change_m = steps.after_m - steps.before_m
-    grew = change_m > 0
-    if min(grew.sum(), (~grew).sum()) < _FEWEST_ASLANT or -change_m[~grew].sum() < _SHRUNK * change_m[grew].sum():
+def is_block(steps: Steps, links: Histories, xy: np.ndarray) -> bool:
+    """Whether no one gap could have made these steps, however its banks slid.
+
+    All links across a gap that run one way change alike, so those that it shortens lie in one fan of directions. The
+    links behind a block grow, while those before it run the same way and shrink.
+    """
+    if len(steps.link) < 2 * _FEWEST_CRUSHED:
         return False
-    middles = (xy[links.a[steps.link]] + xy[links.b[steps.link]]) / 2
-    behind, before = (np.average(middles[own], 0, np.abs(change_m[own])) for own in (grew, ~grew))
-    spread = sum(np.cov(middles[own].T, aweights=np.abs(change_m[own])) / own.sum() for own in (grew, ~grew))
-    return bool((before - behind) @ np.linalg.solve(spread + _PLACE_ERROR_M**2 * np.eye(2), before - behind) >= _APART)
+    steps = steps.by_link()
+    turns = np.angle((xy[links.b[steps.link]] - xy[links.a[steps.link]]) @ (1, 1j)) % np.pi
+    change_m = (steps.after_m - steps.before_m)[np.argsort(turns)]
+    sums_m, least_m, fewest = np.append(0, np.cumsum(change_m)), np.inf, 0
+    for sign in 1, -1:  # the links of one run of directions grew and the rest shrank, or the other way round
+        stop = int((sign * sums_m - np.minimum.accumulate(sign * sums_m)).argmax())
+        start, expected = int((sign * sums_m[: stop + 1]).argmin()), np.full(len(change_m), -sign)
+        expected[start:stop] = sign
+        if (against_m := np.abs(change_m[expected * change_m < 0])).sum() < least_m:
+            least_m, fewest = against_m.sum(), len(against_m)
+    return bool(fewest >= _FEWEST_CRUSHED and least_m >= _CRUSHED * np.abs(change_m).sum())
 
 
 def _between_banks(steps: Steps, links: Histories, newest_s: np.ndarray, xy: np.ndarray) -> Steps:
