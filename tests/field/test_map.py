@@ -447,6 +447,17 @@ def test_inspected_ground_is_outlined_with_its_note_and_a_route_over_it_says_so(
     assert len(remarks) == 2 and all(line in page.text("info-facts") for line in remarks)
 
 
+def test_ground_that_is_barred_again_since_its_inspection_is_not_called_sound(page, tmp_path):
+    inspect(run := gap_run(tmp_path, lambda hour: 3 * (hour > 6) + 2 * (hour > 18)), at=["--at", "16h"])
+    icestake("map", run, "--out", tmp_path / "map.html")
+    page.open(tmp_path / "map.html")
+    page.run("$('show-stakes').click(); view.survey.eachLobe = () => {}")
+    page.click(*pixel(page, (425_270, 5_150_180)))
+    assert page.text("info-title").startswith("crevasse")
+    page.click(*pixel(page, (425_130, 5_150_160)))
+    assert page.text("info-title") == "Found sound by a crew"
+
+
 def test_the_page_agrees_with_the_commands_at_every_time_of_a_season_with_restarts_and_a_replanting(page, tmp_path):
     """Some stakes are off over the search of day 5, a group is replanted on day 7, and one stake is lost on day 2."""
     is_moved = np.hypot(*(XY - (247, 200)).T) < 110

@@ -10,11 +10,18 @@ import shapely
 
 from benchmarks import staged
 from icestake import NoRouteError, UserError, open_run
+from icestake.engines.sim import run_sim
+from icestake.field.zones.inspections import record_inspection
 from icestake.record.writer import RecordWriter
+from icestake.stake.ports import address
+from icestake.stake.uplink import parcels, renewals
 from icestake.times import survey_s
+from icestake.world.scenario import load_scenario
 from tests.field.conftest import stage
 from tests.field.support import HOUR_S, write
 from tests.field.test_commands import icestake, read
+from tests.field.zones.test_inspections import gap_run, inspect
+from tests.office.surveys import grid, losing
 
 START = datetime(2027, 6, 1, tzinfo=UTC)
 
@@ -174,3 +181,50 @@ def test_the_bars_of_a_listed_gaps_own_links_are_no_possible_gaps(tmp_path, seed
     run = write(tmp_path, lambda hour: xy + np.outer((xy @ (1, 0.5) > 240) * (hour > 6), (20, 10)), 14)
     found = open_run(run).at().changes("9h")
     assert found["crevasses"] and found["possible_gaps"] == []
+
+
+def test_a_briefing_does_not_give_an_unknown_rate_as_none(tmp_path):
+    xy = staged.grid(9, 6, np.random.default_rng(1), 0.2)
+    run = write(tmp_path, lambda hour: xy + np.outer((xy[:, 0] > 200) * (hour > 2), (20, 0)), 3, 0.5)
+    said = icestake("status", run, "--since", "2h")
+    assert "; its rate is not known" in said and "cm/day" not in said
+    assert "at a rate that is not known" in icestake("crevasses", run)
+
+
+def test_a_briefing_says_that_an_inspection_has_opened_a_crevasse_to_routes(tmp_path):
+    inspect(run := gap_run(tmp_path), at=["--at", "16h"])
+    assert "OPEN TO ROUTES by inspection" in icestake("status", run, "--since", "2h")
+
+
+def test_a_gps_alarm_is_not_briefed_as_fixes_that_disagree_since_there_may_be_none(tmp_path):
+    xy = staged.grid(4, 4, np.random.default_rng(1))
+    with RecordWriter(run := write(tmp_path, lambda hour: xy, 3, 0.5), "alarmed") as writer:
+        writer.alarm(2.9 * HOUR_S, "S1", "S1", "gps", True)
+    assert "gives no fixes, or wrong ones" in icestake("status", run, "--since", "1h")
+
+
+def test_the_cut_links_of_a_dead_stake_are_no_possible_gap_and_do_not_undo_its_inspection(tmp_path):
+    xy = staged.grid(8, 6, np.random.default_rng(1))
+    run = write(tmp_path, lambda hour: xy, 40, runs=lambda hour: (np.arange(48) != 20) | (hour < 8))
+    with RecordWriter(run, "alarmed") as writer:
+        for number, row in enumerate((13, 14, 15, 19, 21, 25, 26, 27)):
+            writer.alarm((24 + 2 * number) * HOUR_S, f"S{row}", "S20", "cut", True)
+    found = open_run(run).at().changes("20h")
+    assert found["possible_gaps"] == [] and [visit["cause"] for visit in found["visits"]] == ["vanished"]
+    assert [piece["causes"] for piece in found["ground_lost"]] == [["vanished"]] * len(found["ground_lost"])
+    record_inspection([run], 30 * HOUR_S, 99 * HOUR_S, "It only lost its battery", shapely.Point(xy[20]).buffer(120))
+    assert open_run(run).at().ground.broken.is_empty
+
+
+def test_an_office_sends_no_crew_to_stakes_whose_reports_are_only_late(tmp_path):
+    """Nothing arrives for four hours but the gateway's own reports, while the stakes go on hearing each other."""
+
+    def is_lost(t_s, parcel):
+        sender = renewals.unpack(parcel)[1] if parcel[0] == parcels.RENEWALS else parcels.origin_of(parcel)
+        return t_s > 2 * HOUR_S and renewals.name_of(sender) != renewals.name_of(address("s4"))
+
+    scenario = load_scenario(grid(tmp_path, 4, 3, (0, 3, 5, 8, 11), [4], duration_s=6 * HOUR_S))
+    run_sim(scenario, tmp_path / "run", 1, make_stake=losing(is_lost))
+    found = open_run(office := tmp_path / "run" / "office").at().changes("4h")
+    assert found["late"] and found["visits"] == []
+    assert "Vanished" not in icestake("crevasses", office)

@@ -84,8 +84,10 @@ def describe(moment: "Moment", ground: "Ground | None" = None) -> None:
         click.echo("STOPPED before its end: nothing runs in this folder, so it gets no news.")
     if moment.t_s > survey.latest_s:
         click.echo(f"The record ends at {time_text(survey.latest_s)}; every stake is carried forward and widened.")
-    if gone := moment.stakes.take(moment.vanished).ids:
+    if gone := moment.stakes.take(moment.vanished & ~moment.overdue).ids:
         click.echo(f"Vanished while others carried on, and a hazard until heard again: {_some(gone)}.")
+    if late := moment.stakes.take(moment.overdue).ids:
+        click.echo(f"Their reports are overdue, so their ground is closed until those arrive: {_some(late)}.")
     if len(moment.unpublished):
         click.echo(f"{len(moment.unpublished):,} planted stakes have no estimate in these folders.")
     if ground and ground.inspected:

@@ -66,13 +66,16 @@ def command(runs: tuple[Path, ...], out: Path | None, as_json: bool, at: str | N
 
 
 def _print_line(line: dict[str, Any]) -> None:
+    from icestake.field.export import unmeasured_text
     from icestake.field.survey import time_text
 
+    rate = f"now {_rate(line).strip()}" if line["has_rate"] else "at a rate that is not known"
+    missing = f"    {unmeasured_text(line['unmeasured_s'])}\n" * bool(line["unmeasured_s"])
     (x0, y0), *_, (x1, y1) = line["line"]
     click.echo(
         f"  {line['id']} ({line['state']}), first seen at {line['first_seen'] or time_text(line['first_seen_s'])}\n"
         f"    opened {line['opening_m']:.2f} m ({line['opening_low_m']:.2f} to {line['opening_high_m']:.2f}), "
-        f"now {_rate(line).strip()}\n"
+        f"{rate}\n{missing}"
         f"    {line['length_m']:,.0f} m long, from {x0:.0f},{y0:.0f} to {x1:.0f},{y1:.0f}"
     )
 

@@ -80,8 +80,8 @@ def _record(runs: tuple[Path, ...], area: Path, note: str, span_s: float, at: st
     survey = (run := open_run(runs)).survey
     sound = read_polygons(area, survey.crs, survey.box)
     t_s = survey_s(at, survey.start, survey.sure_s)
-    if t_s > survey.present_s:
-        raise UserError(f"--at is in the future: the run has reached {time_text(survey.present_s)}")
+    if t_s > survey.sure_s:
+        raise UserError(f"--at is in the future: the run has reached {time_text(survey.sure_s)}")
     with progress(survey, 2) as step:
         step("drawing zones")
         before = run.at().ground

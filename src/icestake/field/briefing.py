@@ -9,36 +9,37 @@ from scipy.sparse.csgraph import connected_components
 from scipy.spatial import cKDTree
 
 from icestake.field.crevasses.inventory import Crevasse
-from icestake.field.export import crevasse_facts, degree_columns
+from icestake.field.export import crevasse_facts, degree_columns, unmeasured_text
 from icestake.field.ground import KINDS, Ground
 from icestake.field.routing.route import walkable_ground
 from icestake.field.shapes import polygons_of
 from icestake.field.status import NEARLY_FULL
 from icestake.field.survey import STATES, Moment, Survey, time_text
-from icestake.field.zones.vanished import reported_lost
 from icestake.record.alarms import standing_alarms
+from icestake.stake.uplink.renewals import lease_s, period_s
 
 # Most urgent first: what may be a hazard, what loses readings, and then what only closes ground.
 CAUSES = {
     "vanished": "vanished, and may have fallen in",
     "gap": "beside a possible gap; probe before you go near",
-    "overdue": "overdue at the office; check the gateway too",
+    "overdue": "long unheard at the office; check the gateway too",
     "full": "log full, and taking no readings",
     "moved": "moved",
     "speed": "faster than the speed bound; raise that",
-    "gps": "GPS fixes disagree",
+    "gps": "GPS receiver gives no fixes, or wrong ones; check its aerial and cable",
     "ranging": "ranges disagree",
     "nearly_full": "log nearly full",
     "silent": "hearing nothing",
     "lost": "without a place",
     "clock": "clock is wrong",
 }
-_LOSSES = KINDS | {"gap": "a possible gap", "uncertain": "uncertain ground"}
+_LOSSES = KINDS | {"gap": "a possible gap", "overdue": "overdue reports", "uncertain": "uncertain ground"}
 _SLIVER_M = 5.0  # half the width of what the drift of the ice and the wander of estimates add to every border
 _BESIDE_M = 20.0  # by which the bars of a listed crevasse's own links mostly overlap its strip
 _OWN_RANGES = 0.8  # ... and the most, in radio ranges
 _SAME_LINKS = 1 / 3  # of those across a crevasse, for one of another id to be the same
 _VISIT_RANGES = 2.0  # stakes within so many radio ranges of each other are one visit
+_LONG_LEASES, _LONG_S = 2, 6 * 3600.0  # a report that is less late than both needs no crew
 _SHOWN, _NAMED = 8, 3
 
 Data = dict[str, Any]
@@ -51,12 +52,13 @@ def changes(then: Moment, now: Moment) -> Data:
     return {
         "from_s": then.t_s,
         "t_s": now.t_s,
-        "crevasses": _crevasses(then, now),
+        "crevasses": _crevasses(then, now, after),
         "enough_readings": now.slowest_shown is not None,
         "possible_gaps": _possible_gaps(then, now, before, gaps),
         "clear_km2": {"then": before.clear_km2, "now": after.clear_km2},
         "ground_lost": _ground_lost(then, now, before, after, gaps),
         "visits": _visits(then, now, before, after),
+        "late": now.stakes.take(now.overdue & ~_are_unheard(now)).ids,
     }
 
 
@@ -65,18 +67,20 @@ def _place(point: shapely.Point, survey: Survey) -> Data:
     return {"x": round(point.x, 1), "y": round(point.y, 1)} | {name: each.item() for name, each in degrees.items()}
 
 
-def _crevasses(then: Moment, now: Moment) -> list[Data]:
-    """Those that are new, opening, or in another state than they were."""
+def _crevasses(then: Moment, now: Moment, ground: Ground) -> list[Data]:
+    """Those that are new, opening, in another state than they were, or open to routes by an inspection."""
     rows = []
     for crevasse in now.crevasses:
         old = _earlier(crevasse, then.crevasses)
         is_wider = old is not None and crevasse.opening_m.low > old.opening_m.high
-        if old is None or is_wider or crevasse.state == "opening" or crevasse.state != old.state:
+        opened_by = ground.opened_by(crevasse.hazard) * (crevasse.state != "closed")
+        if old is None or is_wider or crevasse.state == "opening" or crevasse.state != old.state or opened_by:
             change = "new" if old is None else "growing" if is_wider or crevasse.state == "opening" else crevasse.state
             facts = crevasse_facts(crevasse, now.survey)
             facts |= {"change": change, "earlier_opening_m": round(old.opening_m.value, 3) if old else None}
-            rows.append(facts | {"at": _place(crevasse.line.interpolate(0.5, normalized=True), now.survey)})
-    return sorted(rows, key=lambda row: (row["change"] != "new", -row["rate_m_per_day"]))
+            at = _place(crevasse.line.interpolate(0.5, normalized=True), now.survey)
+            rows.append(facts | {"opened_by": opened_by, "at": at})
+    return sorted(rows, key=lambda row: (not row["opened_by"], row["change"] != "new", -row["rate_m_per_day"]))
 
 
 def _earlier(crevasse: Crevasse, known: list[Crevasse]) -> Crevasse | None:
@@ -107,10 +111,13 @@ def _extent(piece: shapely.Polygon, survey: Survey) -> Data:
 
 
 def _unlisted(ground: Ground, range_m: float) -> list[shapely.Polygon]:
-    """The pieces of ground in which links show a gap that may be there, away from every listed crevasse."""
+    """The pieces of ground in which links show a gap that may be there, away from every listed crevasse.
+
+    The links of a stake that has vanished are torn too, but that stake is named by itself.
+    """
     listed = shapely.union_all([hazard.area for hazard in ground.of_kind("crevasse")])
-    own = listed.buffer(_OWN_RANGES * range_m)
-    return [piece for piece in _pieces(ground.broken.difference(listed.buffer(_BESIDE_M))) if not own.covers(piece)]
+    own, broken = listed.buffer(_OWN_RANGES * range_m), ground.broken.difference(ground.forsaken)
+    return [piece for piece in _pieces(broken.difference(listed.buffer(_BESIDE_M))) if not own.covers(piece)]
 
 
 def _possible_gaps(then: Moment, now: Moment, before: Ground, gaps: list[shapely.Polygon]) -> list[Data]:
@@ -125,13 +132,27 @@ def _ground_lost(then: Moment, now: Moment, before: Ground, after: Ground, gaps:
     fixed = shapely.union_all([hazard.area for hazard in now.survey.fixed_hazards])
     lost = _carried(before.clear, then, now).difference(after.clear).difference(fixed)
     named = [hazard for hazard in after.hazards if hazard.kind in ("crevasse", "vanished")]
-    areas = shapely.STRtree([hazard.area for hazard in named] + gaps)
-    kinds = [hazard.kind for hazard in named] + ["gap"] * len(gaps)
+    areas, late = [hazard.area for hazard in named] + gaps, {*now.stakes.take(now.overdue).ids}
+    kinds = ["overdue" if kind == "vanished" and name in late else kind for kind, name, _ in named]
+    tree, kinds = shapely.STRtree([*areas, after.forsaken]), [*kinds, *["gap"] * len(gaps), "vanished"]
     return [
         _extent(piece, now.survey)
-        | {"causes": sorted({kinds[row] for row in areas.query(piece, "intersects")}) or ["uncertain"]}
+        | {"causes": sorted({kinds[row] for row in tree.query(piece, "intersects")}) or ["uncertain"]}
         for piece in _pieces(lost)
     ]
+
+
+def _are_unheard(moment: Moment) -> np.ndarray:
+    """The stakes of which an office has long had no word at all, or whose nearest gateway has fallen quiet."""
+    survey, stakes = moment.survey, moment.stakes
+    unheard_s = moment.t_s - stakes.t_s
+    is_unheard = unheard_s > max(_LONG_LEASES * lease_s(survey.round_s), _LONG_S)
+    xy, gateways = moment.last_places[stakes.stake], np.isin(stakes.stake, survey.gateways)
+    is_placed = np.isfinite(xy[:, 0])
+    if survey.news and (gateways := gateways & is_placed).any():
+        is_quiet = (moment.overdue & (unheard_s > period_s(survey.round_s)))[gateways]
+        is_unheard[is_placed] |= is_quiet[cKDTree(xy[gateways]).query(xy[is_placed])[1]]
+    return is_unheard
 
 
 def _causes(moment: Moment, ground: Ground) -> dict[str, np.ndarray]:
@@ -145,8 +166,8 @@ def _causes(moment: Moment, ground: Ground) -> dict[str, np.ndarray]:
     rows["full"] = np.flatnonzero(np.isfinite(fill) & (fill >= 1))
     rows["nearly_full"] = np.flatnonzero((fill >= NEARLY_FULL) & (fill < 1))
     row_of, alarms = {name: row for row, name in enumerate(stakes.names)}, standing_alarms(survey.record, moment.t_s)
-    is_reported = reported_lost(stakes, alarms, survey.round_s, survey.range_m) if survey.news else moment.vanished
-    rows["vanished"], rows["overdue"] = stakes.stake[is_reported], stakes.stake[moment.vanished & ~is_reported]
+    rows["vanished"] = stakes.stake[moment.vanished & ~moment.overdue]
+    rows["overdue"] = stakes.stake[moment.overdue & _are_unheard(moment)]
     for kind in ("moved", "speed", "gps", "ranging", "clock"):
         about = {row_of[alarm.about] for alarm in alarms if alarm.kind == kind and alarm.about in row_of}
         rows[kind] = np.array(sorted(about), int)
@@ -191,10 +212,11 @@ def describe_changes(found: Data) -> str:
     clear = f"{found['clear_km2']['now']:,.2f} km² clear, from {found['clear_km2']['then']:,.2f}"
     crevasses = [*_first(list(map(_crevasse_text, found["crevasses"])))]
     crevasses += _first(list(map(_gap_text, found["possible_gaps"])))
+    late = f"{len(found['late']):,} stakes' reports are only late; their ground reopens when those arrive"
     sections = {
         "crevasses": crevasses
         or ["none is new or growing" if found["enough_readings"] else "too few readings to tell"],
-        "ground": [clear, *_first(list(map(_loss_text, found["ground_lost"])))],
+        "ground": [clear, *_first(list(map(_loss_text, found["ground_lost"]))), *[late] * bool(found["late"])],
         "to visit": list(_visit_lines(found["visits"])) or ["none"],
     }
     lines = [f"From {time_text(found['from_s'])} to {time_text(found['t_s'])}:", ""]
@@ -220,9 +242,12 @@ def _place_text(place: Data) -> str:
 def _crevasse_text(row: Data) -> str:
     was = "" if row["earlier_opening_m"] is None else f", from {row['earlier_opening_m']:.2f}"
     change = row["change"] + ", suspected" * (row["state"] == "suspected" != row["change"])
+    rate = f"{100 * row['rate_m_per_day']:.1f} cm/day" if row["has_rate"] else "its rate is not known"
+    remarks = [rate, unmeasured_text(row["unmeasured_s"])]
+    remarks += [f"OPEN TO ROUTES by inspection {name}" for name in row["opened_by"]]
     return (
         f"{row['id']} ({change}) at {_place_text(row['at'])}: opened {row['opening_m']:.2f} m "
-        f"({row['opening_low_m']:.2f} to {row['opening_high_m']:.2f}){was}; {100 * row['rate_m_per_day']:.1f} cm/day"
+        f"({row['opening_low_m']:.2f} to {row['opening_high_m']:.2f}){was}; {'; '.join(filter(None, remarks))}"
     )
 
 

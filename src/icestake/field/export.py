@@ -1,6 +1,7 @@
 """What a moment looks like as layers of features."""
 
 import json
+import math
 from collections.abc import Sequence
 from typing import Any
 
@@ -14,7 +15,7 @@ from icestake.field.gis.formats import Layer
 from icestake.field.ground import Ground
 from icestake.field.links.rates import Rates
 from icestake.field.shapes import polygons_of, region_polygons
-from icestake.field.survey import STATES, Moment, Survey
+from icestake.field.survey import STATES, Moment, Survey, time_text
 from icestake.field.tracks import Tracks
 from icestake.record.alarms import standing_alarms
 from icestake.record.tables import SCHEMAS
@@ -24,7 +25,7 @@ _CREVASSE_COLUMNS = pa.schema(
     {"id": pa.string(), "state": pa.string(), "first_seen_s": pa.float64(), "first_seen": pa.string()}
     | dict.fromkeys(("opening_m", "opening_low_m", "opening_high_m"), pa.float64())
     | dict.fromkeys(("rate_m_per_day", "low_m_per_day", "high_m_per_day", "length_m"), pa.float64())
-    | {"links": pa.int64(), "history": pa.string()}
+    | {"links": pa.int64(), "history": pa.string(), "has_rate": pa.bool_(), "unmeasured_s": pa.float64()}
 )
 _INSPECTION_COLUMNS = pa.schema(
     {"id": pa.string(), "note": pa.string(), "t_s": pa.float64(), "until_s": pa.float64()}
@@ -108,8 +109,16 @@ def crevasse_facts(crevasse: Crevasse, survey: Survey) -> dict[str, Any]:
         round(crevasse.line.length / survey.map_scale, 1),
         len(crevasse.links),
         [[t_s, *(round(end, 3) for end in opening_m)] for t_s, opening_m in crevasse.history],
+        crevasse.has_rate,
+        float(round(crevasse.unmeasured_s)),
     )
     return dict(zip(_CREVASSE_COLUMNS.names, values, strict=True))
+
+
+def unmeasured_text(unmeasured_s: float) -> str:
+    """What goes with a width that has a part missing."""
+    span = time_text(3600 * math.ceil(unmeasured_s / 3600))
+    return f"not measured for {span} while its stakes were moved" if unmeasured_s else ""
 
 
 def track_layers(tracks: Tracks, survey: Survey) -> list[Layer]:

@@ -50,6 +50,7 @@ class Ground:
     map_scale: float = 1.0  # metres of x and y for a metre on the ground
     inspected: Sequence[Inspection] = ()  # those in force, each where its ice is now
     broken: shapely.Geometry = field(default_factory=shapely.Polygon)  # barred for links that have grown or torn
+    forsaken: shapely.Geometry = field(default_factory=shapely.Polygon)  # ... only because an end of each has vanished
 
     @cached_property
     def clear(self) -> shapely.MultiPolygon:
@@ -59,6 +60,19 @@ class Ground:
     def uncertain(self) -> np.ndarray:
         """The polygons of the box that are neither clear nor a hazard."""
         return polygons_of(without(shapely.box(*self.box).difference(self.vouched), self.hazards))
+
+    @cached_property
+    def found_sound(self) -> list[Inspection]:
+        """The inspections, less the ground that newer evidence has barred again."""
+        if not self.inspected:
+            return []
+        bars = [hazard.area for hazard in self.hazards if hazard.kind in ("crevasse", "vanished")]
+        barred = shapely.union_all([self.broken, *bars])
+        return [each._replace(area=each.area.difference(barred)) for each in self.inspected]
+
+    def opened_by(self, bar: shapely.Geometry) -> list[str]:
+        """The ids of the inspections that have made some of this barred ground clear."""
+        return [each.name for each in self.inspected if each.area.intersection(bar).intersection(self.clear).area > 1]
 
     @property
     def clear_km2(self) -> float:

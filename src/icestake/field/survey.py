@@ -8,6 +8,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from datetime import timedelta
 from functools import cached_property, partial, reduce
+from itertools import compress
 from pathlib import Path
 
 import numpy as np
@@ -95,6 +96,7 @@ class Survey:
         self.round_s, self.map_scale = scenario.round_s, scenario.map_scale
         self.range_m, self.start = scenario.map_range_m, scenario.start
         self.gps, self.planted_s = scenario.stakes.gps, scenario.stakes.planted_s
+        self.gateways = np.array([row for row in range(len(self.gps)) if scenario.stakes.is_gateway(row)], int)
         self.waypoints = scenario.stakes.xy  # where each was to be planted, or NaN
         self.inspections = read_inspections(runs)
         self._ground = scenario.ground
@@ -313,6 +315,11 @@ class Moment:
         known = survey.round_s, survey.log, is_full, survey.past.longest_sleep_s
         return reported | find_vanished(self.stakes, self.before, links, self.t_s, *known)
 
+    @cached_property
+    def overdue(self) -> np.ndarray:
+        """Those that have `vanished` only from an office's news. No neighbour has missed them."""
+        return self.vanished & ~self._reported & (self.survey.news is not None)
+
     @property
     def usable(self) -> np.ndarray:
         return self.stakes.usable & ~self.vanished
@@ -423,16 +430,19 @@ class Moment:
         mute = self.vanished | (survey.log is not None and is_unlogged(stakes, survey.links, t_s, survey.round_s))
         zones = find_zones(stakes, survey.links, t_s, survey.beat_s, survey.sheet, unpublished, mute, barred)
         listed = shapely.union_all([each.hazard for each in crevasses])
-        torn = shapely.union_all(list(map(lifts.left_of, self._torn)))
-        broken = shapely.union_all([torn, *map(lifts.left_of, self._doubts(listed, inspected))])
+        left, grown = list(map(lifts.left_of, self._torn)), list(map(lifts.left_of, self._doubts(listed, inspected)))
+        torn, is_forsaken = shapely.union_all(left), [self._is_forsaken(bar) for bar in self._torn]
+        broken, forsaken = shapely.union_all([torn, *grown]), shapely.Polygon()
+        if any(is_forsaken):
+            forsaken = broken.difference(shapely.union_all([*compress(left, np.logical_not(is_forsaken)), *grown]))
         doubted = shapely.union_all([broken, *map(lifts.left_of, self._unheard_bars)])
         vouched = zones.clear if doubted.is_empty else zones.clear.difference(doubted)
         if not torn.is_empty:
             vouched = less_carried_off(vouched, torn, *self._receivers, survey.range_m)
             vouched = less_necks(vouched, torn, survey.range_m)
         hazards += survey.fixed_hazards
-        ice, unplaced = survey.terrain.ice, zones.unplaced
-        return Ground(t_s, survey.crs, survey.box, vouched, hazards, ice, unplaced, survey.map_scale, inspected, broken)
+        more = survey.terrain.ice, zones.unplaced, survey.map_scale, inspected, broken, forsaken
+        return Ground(t_s, survey.crs, survey.box, vouched, hazards, *more)
 
     def _named_bars(self, crevasses: Sequence[Crevasse]) -> list[tuple[str, str, Bar]]:
         named = [("crevasse", each.id, Bar(each.hazard, each.first_seen_s, each.links)) for each in crevasses]
@@ -502,11 +512,25 @@ class Moment:
         is_placed = np.isfinite(xy[:, 0])
         return xy[is_placed], np.array([self.stakes.names[row] in alarmed for row in rows[is_placed]], bool)
 
-    @property
+    @cached_property
+    def _missed_s(self) -> np.ndarray:
+        """For each link, since when an end of it has vanished, and is more than overdue. Infinity if none has."""
+        links, since_s = self.survey.ranging.links, np.full(len(self.stakes.names), np.inf)
+        gone = self.stakes.take(self.vanished)
+        for stake, name in zip(gone.stake, gone.ids, strict=True):
+            if self.gone[name] and name in self._vanished_bars:
+                since_s[stake] = self._vanished_bars[name].since_s
+        return np.minimum(since_s[links.a], since_s[links.b])
+
+    def _is_forsaken(self, bar: Bar) -> bool:
+        return bool(len(bar.links) and np.isfinite(self._missed_s[bar.links]).all())
+
+    @cached_property
     def _torn(self) -> list[Bar]:
         survey, links = self.survey, self.survey.ranging.links
         cut_s = cut_since_s(links, self._unanswered, self.stakes.names)
         torn = torn_links(survey.ranging, self.t_s, self._places_of_banks(cut_s), survey.range_m, cut_s)
+        torn = torn._replace(since_s=np.minimum(torn.since_s, self._missed_s[torn.link]))  # a later `cut` is no news
         once_cut_s = cut_since_s(links, survey.link_alarms.raised(self.t_s), self.stakes.names)
         parted = parted_links(links, self.t_s, self._trail, once_cut_s, survey.map_scale)
         is_adrift = np.isnan(self.places[:, 0])

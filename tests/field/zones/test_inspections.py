@@ -286,5 +286,6 @@ def test_now_is_not_the_end_of_a_round_that_is_still_running(tmp_path):
     run = gap_run(tmp_path)
     for path in [*(run / "acks").iterdir(), *(run / "estimates" / f"staged-{n}.parquet" for n in range(7, 12))]:
         path.unlink()
+    assert "in the future" in inspect(run, at=["--at", "13.5h"], status=2)
     inspect(run)
     assert [each.t_s for each in Survey([run]).inspections] == [13 * HOUR_S]

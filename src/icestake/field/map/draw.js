@@ -269,6 +269,9 @@ class MapView {
       const gap = Math.min(...line.slice(1).map((end, i) => gapToSegment(x, y, line[i], end)));
       if (gap * scale < 8 && gap < nearest + 2 / scale) [picked, nearest] = [{ crevasse: key }, gap];
     }
+    const listed = $("show-crevasses").checked ? survey.crevassesAt(this.frame) : [];
+    const barred = listed.find(({ strips, opened_by }) => !opened_by.length && strips.some((strip) => inside([strip], [x, y])));
+    picked ??= barred && { crevasse: barred.key };
     const inspected = $("show-zones").checked && survey.inspections[this.frame].find(({ rings }) => inside(rings, [x, y]));
     return picked ?? (inspected ? { inspection: inspected.name } : null);
   }

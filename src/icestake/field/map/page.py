@@ -7,6 +7,7 @@ import time
 import zlib
 from collections.abc import Sequence
 from importlib import resources
+from itertools import repeat
 from pathlib import Path
 from string import Template
 from typing import Any
@@ -15,7 +16,7 @@ import numpy as np
 import shapely
 
 from icestake.field.crevasses.inventory import Crevasse
-from icestake.field.export import crevasse_facts
+from icestake.field.export import crevasse_facts, unmeasured_text
 from icestake.field.gis.coordinates import to_degrees
 from icestake.field.gis.formats import replacing
 from icestake.field.ground import KINDS, Ground, Inspection
@@ -98,7 +99,7 @@ def _write(
     columns |= _ring_columns("hazard", [hazard.area for hazard in newest.hazards], origin, _FINE_STEP_M)
     vanished = [shapely.union_all([hazard.area for hazard in ground.of_kind("vanished")]) for ground in grounds]
     columns |= _ring_columns("vanished", vanished, origin, _ZONE_STEP_M)
-    inspected = [each.area for ground in grounds for each in ground.inspected]
+    inspected = [each.area for ground in grounds for each in ground.found_sound]
     columns |= _ring_columns("inspected", inspected, origin, _FINE_STEP_M)
     columns |= _ring_columns("outline", [newest.outline], origin, _ZONE_STEP_M)
     packed = {name: _pack(*column) for name, column in columns.items()}
@@ -240,16 +241,18 @@ def _crevasses(frames: list[Frame], origin: np.ndarray) -> list[list[dict[str, A
     def corners(shape: shapely.Geometry) -> list[list[float]]:
         return (shapely.get_coordinates(shape) - origin).round(1).tolist()
 
-    def about(crevasse: Crevasse, key: str) -> dict[str, Any]:
+    def about(crevasse: Crevasse, key: str, ground: Ground) -> dict[str, Any]:
         return crevasse_facts(crevasse, survey) | {
+            "opened_by": ground.opened_by(crevasse.hazard) * (crevasse.state != "closed"),
+            "unmeasured": unmeasured_text(crevasse.unmeasured_s),
             "key": key,
             "first_seen": survey.date(crevasse.first_seen_s) or time_text(crevasse.first_seen_s),
             "line": corners(crevasse.line),
             "strips": [corners(strip.exterior) for strip in polygons_of(crevasse.hazard) if crevasse.state != "closed"],
         }
 
-    listed = [frame.crevasses for frame in frames]
-    return [list(map(about, crevasses, keys)) for crevasses, keys in zip(listed, _keys(listed), strict=True)]
+    keyed = zip(frames, _keys([frame.crevasses for frame in frames]), strict=True)
+    return [list(map(about, frame.crevasses, keys, repeat(frame.ground))) for frame, keys in keyed]
 
 
 def _keys(listed: list[list[Crevasse]]) -> list[list[str]]:

@@ -146,7 +146,7 @@ def _draw_ground(axes: Axes, ground: Ground) -> None:
         fill(shapely.union_all([hazard.area for hazard in ground.of_kind(kind)]), fc=colour, lw=0)
     if ground.outline is not None:
         fill(ground.outline, fc="none", ec=COLOURS["outline"], lw=1.3)
-    for inspection in ground.inspected:
+    for inspection in ground.found_sound:
         fill(inspection.area, fc="none", ec=COLOURS["inspected"], lw=1.5, ls="--", zorder=6)
 
 
@@ -154,7 +154,8 @@ def _draw_crevasse(axes: Axes, crevasse: Crevasse) -> None:
     colour, corners = COLOURS["crevasse"], shapely.get_coordinates(crevasse.line)
     is_suspected = crevasse.state == "suspected"
     axes.plot(*corners.T, color=colour, lw=2, ls="--" if is_suspected else "-", solid_capstyle="round", zorder=5)
-    facts = f"{crevasse.opening_m.value:.1f} m, {100 * crevasse.m_per_day.value:+.1f} cm/day"
+    facts = f"{crevasse.opening_m.value:.1f} m" + " or more" * bool(crevasse.unmeasured_s)
+    facts += f", {100 * crevasse.m_per_day.value:+.1f} cm/day" * crevasse.has_rate
     label = axes.annotate(
         crevasse.state if is_suspected else facts,
         corners[corners[:, 1].argmax()],
