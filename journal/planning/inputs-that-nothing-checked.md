@@ -31,8 +31,8 @@ That is asked only of a scenario with a partition of over 30 rounds, since nothi
 
 ## Rare fixes (R50)
 
-Reach that [swings between fixes](../faults/recovery-is-still-missed.md) cannot stay within a quarter of its mean. A scenario with a fault is refused if ice at the bound may move 2 m between two fixes, not counting one round.
-So rounds of six hours with a fix in each pass, and so does a calm survey with a fix a day. The 2 m is a judgement: the known misses moved 6 to 7 m, and I did not measure just below the limit.
+Reach that [swings between fixes](../faults/recovery-is-still-missed.md) cannot stay within a quarter of its mean. A scenario with a fault that `recovery` would judge is refused if ice at the bound may move 2 m between two fixes, not counting one round.
+A bound counts up to 50 m a day: my first rule had no such cap and took any fault, so it refused the emulator's tests, which state a huge one. So rounds of six hours with a fix in each pass, and so does a calm survey with a fix a day. The 2 m is a judgement: the known misses moved 6 to 7 m, and I did not measure just below the limit.
 
 ## The rest
 

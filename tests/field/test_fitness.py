@@ -17,7 +17,7 @@ from tests.world import support
 PAIR = [{"x": EAST + 50, "y": NORTH + 50, "gps": 1}, {"x": EAST + 90, "y": NORTH + 50}]
 SINKING = [stake | {"z": 2000, "vz_m_per_day": -0.5} for stake in PAIR]
 FIXED = {"terrain": {"altimeter": "fixed"}}
-PARTITION, STORM = ([support.fault(kind, 400, 300, 1)] for kind in ("partition", "silence"))
+PARTITION, STORM = ([support.fault(kind, 600, 300, 1)] for kind in ("partition", "silence"))
 
 
 @pytest.mark.parametrize("engine", ["sim", "processes", "host"])
@@ -47,6 +47,7 @@ def test_no_run_begins_that_could_not_keep_its_promises(tmp_path, engine, stakes
         (PAIR, {"round_s": 5, "fault": STORM}),
         (PAIR, {"round_s": 16, "fault": [support.fault("partition", 400, 3000, 1)]}),
         (PAIR, {"gps": {"interval_s": 86400}}),
+        (PAIR, {"gps": {"interval_s": 86400}, "fault": STORM, "duration_s": 4000}),
         (PAIR, {"gps": {"interval_s": 57660}, "fault": STORM}),
         (PAIR, {"gps": {"interval_s": 86400}, "round_s": 86400, "duration_s": 864000, "fault": STORM}),
     ],

@@ -59,12 +59,12 @@ def command(
         from icestake.engines.host.addresses import parse_address, read_hosts
         from icestake.engines.processes import refuse_other_scale, run_host
         from icestake.field.fitness import refuse_to_run
-        from icestake.world.run_folder import RUN_FILE, load_to_rejoin
+        from icestake.world.run_folder import SCENARIO_FOLDER, load_to_rejoin
 
         addresses = read_hosts(hosts)
         own = None if address is None else parse_address([address], "--address")
         loaded = load_to_rejoin(scenario, seed, out)
-        if not (out / RUN_FILE).exists():
+        if not (out / SCENARIO_FOLDER).exists():
             refuse_to_run(loaded)
         if len(addresses) > 1:
             refuse_other_scale(scenario, seed, loaded)

@@ -3,12 +3,15 @@
 import numpy as np
 
 from icestake.errors import UserError
+from icestake.stake.gnss.speedometer import FASTEST_ICE_M_PER_S
 from icestake.stake.ports import DAY_S
+from icestake.world.faults import Fault
 from icestake.world.scenario import Scenario
 
 STALE_M = 1.0  # a fixed altitude may go wrong by this much in a run: the default altimeter's own error
 BEACON_BYTES = 40  # a frame with one beacon, overhead included (journal/planning/inputs-that-nothing-checked.md)
 PARTITION_ROUNDS = 30  # `widening` judges a partition from then on
+BEFORE_ROUNDS, AFTER_ROUNDS = 10, 60  # `recovery` judges a fault that has so many rounds on each side
 SWING_M = 2.0  # reach that swings by more between two fixes cannot stay within a quarter of its mean
 OFF_ICE_M = 100.0  # an outline can be some decades old, and a receiver may stand on the bank
 
@@ -28,8 +31,9 @@ def refuse_to_run(scenario: Scenario) -> None:
             f"takes {BEACON_BYTES}, so stakes could not learn of a partition within {PARTITION_ROUNDS} rounds. "
             f"Set round_s to {np.ceil(BEACON_BYTES * 3600 / budget):g} or more, or raise radio.budget_bytes_per_hour"
         )
-    bound_m_per_s = scenario.sheet.terrain.max_speed_m_per_day / DAY_S
-    if faults and bound_m_per_s * (hardware.gps.interval_s - round_s) > SWING_M:
+    bound_m_per_s = min(scenario.sheet.terrain.max_speed_m_per_day / DAY_S, FASTEST_ICE_M_PER_S)
+    is_judged = any(_may_be_judged(each, scenario) for each in faults)
+    if is_judged and bound_m_per_s * (hardware.gps.interval_s - round_s) > SWING_M:
         raise UserError(
             f"{scenario.name}: the ice may move {bound_m_per_s * hardware.gps.interval_s:.3g} m between two fixes, so "
             "regions would swing too much to recover from a fault. "
@@ -52,6 +56,12 @@ def refuse_to_plant(scenario: Scenario) -> None:
                 "check its x and y"
             )
     refuse_weak_joints(stakes, scenario.sheet.link_range_m * scenario.map_scale, scenario.name)
+
+
+def _may_be_judged(fault: Fault, scenario: Scenario) -> bool:
+    end_s = fault.start_s if fault.kind == "crash" and fault.duration_s is None else fault.end_s
+    round_s = scenario.round_s
+    return fault.start_s >= BEFORE_ROUNDS * round_s and end_s + AFTER_ROUNDS * round_s <= scenario.duration_s
 
 
 def _refuse_fixed_altitudes(scenario: Scenario, most_m_per_day: float) -> None:

@@ -83,7 +83,8 @@ def start_run(scenario: Scenario, out: Path, details: dict[str, Any], rejoin: bo
 def load_to_rejoin(name: str, seed: int | None, out: Path) -> Scenario:
     """If `out` has a copy of this scenario, that: a run goes on with what an earlier release accepted."""
     with suppress(UserError):
-        begun = load_run_scenario(out)
+        copy = out / SCENARIO_FOLDER / SCENARIO_FILE  # a replacement may have been given only that
+        begun = load_run_scenario(out) if (out / RUN_FILE).exists() else load_scenario(copy, as_run=True)
         if (given := load_scenario(name, seed, as_run=True)).essence == begun.essence:
             return _with_ground(replace(begun, name=name), given)
     return load_scenario(name, seed)
