@@ -99,6 +99,7 @@ class LocalFrame:
         self._shifted: dict[Peer, float] = {}  # such peers, and when they had last been heard
         self._awaited: dict[Peer, tuple[float, int]] = {}  # when each was last heard, and the round that ends the wait
         self._gone: set[int] = set()
+        self.shunned: set[int] = set()  # the tags of new peers whose links fit no place that the mesh has for both
         self._builds = self._next_build = self._next_relist = self._wary_until = self._mixed_until = 0
         self._unaligned: set[Peer] = set()
 
@@ -212,7 +213,7 @@ class LocalFrame:
             peer: t_s for peer, t_s in self._shifted.items() if peer.heard_s == t_s and peer.address in peers
         }
         gone = {tag_of(peer.address) for peer, t_s in self._shifted.items() if t_s < since_s}
-        gone |= self._neighbours.unranged()
+        gone |= self._neighbours.unranged() | self.shunned
         if gone != self._gone:
             self._gone, self._neighbours.links_changed = gone, True
             self._lists = {owner: body for owner, body in self._lists.items() if owner not in gone}
@@ -272,7 +273,7 @@ class LocalFrame:
         neighbours, rebuilt = self._neighbours, False
         overdue = now_s - self._listed_s >= refresh_s
         self._review_awaited()
-        if self._shifted or self._gone or neighbours.unranged():
+        if self._shifted or self._gone or self.shunned or neighbours.unranged():
             self._review_shifts(now_s)
         neighbours.links_changed |= self._misstates_its_gaps()
         if overdue or neighbours.links_changed or neighbours.round >= self._next_relist:

@@ -21,7 +21,7 @@ from icestake.stake.integrity.move_notice import WARNING_HOPS, MoveNotice
 from icestake.stake.model import Model
 from icestake.stake.ports import DAY_S, Estimate, Reading
 from icestake.stake.radio.link import WILD_SIGMAS, LinkRange, noise_m
-from icestake.stake.radio.neighbours import ABSENT_ROUNDS, CHECKED, MODES, RANGE, WIDTH, Neighbours, Peer
+from icestake.stake.radio.neighbours import ABSENT_ROUNDS, CHECKED, MODES, RANGE, WIDTH, Neighbours, Peer, tag_of
 from icestake.stake.radio.outbox import Outbox
 
 FOOTHOLDS = 3  # checked links that it takes to fix a place, and broken ones to show a move
@@ -192,6 +192,7 @@ class DisplacementMonitor:
         blamed = self._broken_m.keys() - self._strangers.keys() if outvoted else ()  # a new life is heard once
         for peer in self._misplaced.union(blamed):
             table[peer.slot, MODES] = 0.0
+        self._frame.shunned = {tag_of(peer.address) for peer in self._misplaced if self._met[peer]}
         neighbours = self._neighbours
         missed = [neighbours.missed_s(peer) / neighbours.absent_s for peer in neighbours.peers.values()]
         silent = sum(OVERDUE < share <= 1.0 for share in missed)
