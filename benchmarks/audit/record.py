@@ -113,11 +113,19 @@ def _flat_s(record: Record) -> np.ndarray:
 def _oldest_s(record: Record) -> np.ndarray:
     """The most that each row's age may be: the time since planting, unless the stake's clock has been wrong.
 
+    A restart allows for any downtime, until the stake has once known its age again.
     A timer may run fast by the stated drift, and the stake allows twice that again, in case it ran slow.
     """
     truth, stake = record.truth, record.stake
     planted_s = (record.t_s - truth.planted_s[stake]) * (1 + 1e-6 * truth.radio["clock_drift_ppm"]) ** 3
-    return np.where(truth.struck(("clock",), stake, 0, record.t_s), np.inf, planted_s + 0.01)
+    is_excused = truth.struck(("clock",), stake, 0, record.t_s)
+    known_s = np.where(record.columns["age_s"] <= planted_s + 0.01, record.t_s, np.inf)
+    for fault in truth.of_kind("crash", "move"):
+        since = fault.stakes[stake] & (record.t_s >= fault.start_s)
+        until_s = np.full(len(truth.ids), np.inf)
+        np.minimum.at(until_s, stake[since], known_s[since])
+        is_excused |= since & (record.t_s < until_s[stake])
+    return np.where(is_excused, np.inf, planted_s + 0.01)
 
 
 def check_form(record: Record, found: Findings) -> None:

@@ -10,6 +10,7 @@ from icestake.engines.sim import run_sim
 from icestake.record.alarms import standing_alarms
 from icestake.record.check import check_runs
 from icestake.stake.clock.election import AGREED, ALONE, Claim, merit_of, unpack_claim
+from icestake.stake.clock.logbook import UNKNOWN_DOWNTIME_S
 from icestake.stake.clock.slew import Slew
 from icestake.stake.clock.timekeeper import Timekeeper
 from icestake.stake.ledger.disk import Changes
@@ -255,7 +256,7 @@ def test_each_restart_allows_for_a_clock_that_was_set_back_by_less_than_the_down
 
     report, _ = run(tmp_path, faults, 125)
     rows = report.run.record.table("estimates").to_pylist()
-    assert all(row["age_s"] <= row["t_s"] + 0.01 for row in rows if row["t_s"] < 7000)
+    assert all(row["age_s"] <= row["t_s"] + 0.01 for row in rows if not 5900 <= row["t_s"] < 7400)
 
 
 def test_a_restart_allows_for_a_hidden_downtime_of_half_the_stakes_life(tmp_path):
@@ -269,7 +270,7 @@ def test_the_age_is_exact_again_once_a_neighbour_vouches_for_the_time():
     disk.commit(Changes(evidence_s=9000.0))
     restarted = Timekeeper(model, disk, 1, 9600.0)
     restarted.wake(9600.0, 0.0, [], [])
-    assert 600 < restarted.vouch(estimate).age_s <= 9600
+    assert restarted.vouch(estimate).age_s == 600 + UNKNOWN_DOWNTIME_S
     witness.wake(9660.0, 9660.0, [], [Fix(9660.0, 0.0, 0.0, 9660.0)])
     restarted.wake(9660.0, 60.0, [], [])
     restarted.agreeing([Message(0, 0, 9660.0, 0, b"", False, witness.tick)])
@@ -289,9 +290,9 @@ def test_a_stake_that_has_heard_others_but_has_no_evidence_counts_from_its_boot(
         second.wake(4300 + timer_s, timer_s, [], [])
         second.agreeing([Message(0, 0, second.now_s, 0, b"", False, second.tick)] * (timer_s == 60))
         ages_s.append(age_s(second, 4000))
-    assert ages_s == [300, 60, 120]
+    assert ages_s == [300 + UNKNOWN_DOWNTIME_S, 60, 120]
     disk.commit(Changes(evidence_s=evidence_s))
-    assert least_s <= age_s(Timekeeper(model, disk, 1, 4520 - 61.0), evidence_s) <= 459
+    assert least_s <= age_s(Timekeeper(model, disk, 1, 4520 - 61.0), evidence_s)
 
 
 def test_a_stake_with_no_evidence_to_date_back_sees_even_a_small_step_back(tmp_path):
@@ -312,22 +313,8 @@ def silent_restart(folder, down_s, step_s):
     return check_runs(folder / "run", central=False)
 
 
-@pytest.fixture(scope="module")
-def hidden_downtime(tmp_path_factory):
-    return silent_restart(tmp_path_factory.mktemp("hidden"), 3100, -3000).promises["widening"]
-
-
-def test_the_region_allows_for_a_downtime_that_the_clock_hides_entirely(hidden_downtime):
-    assert hidden_downtime.counts.keys() <= {"age"}
-
-
-def test_a_downtime_that_the_clock_hides_gives_the_age_of_the_short_one_that_it_shows(tmp_path):
-    ages_s = []
-    for down_s, step_s in (3100, -3000), (100, 0.001):
-        report = silent_restart(tmp_path / str(down_s), down_s, step_s)
-        rows, stake = report.run.record.table("estimates").sort_by("t_s").to_pylist(), report.run.ids[20]
-        ages_s.append([row["age_s"] for row in rows if row["stake"] == stake and row["t_s"] > 300 + down_s][:10])
-    assert len(ages_s[0]) == 10 and ages_s[0] == pytest.approx(ages_s[1], abs=15)  # wakes wander in their rounds
+def test_region_and_age_allow_for_a_downtime_that_the_clock_hides_entirely(tmp_path):
+    assert silent_restart(tmp_path, 3100, -3000).promises["widening"].holds
 
 
 def test_a_step_back_that_is_two_rounds_longer_than_the_downtime_is_seen(tmp_path):
@@ -337,9 +324,13 @@ def test_a_step_back_that_is_two_rounds_longer_than_the_downtime_is_seen(tmp_pat
     assert check_runs(tmp_path / "run", central=False).promises["widening"].holds
 
 
-def test_a_plain_restart_makes_no_evidence_older_than_its_stake(tmp_path):
-    rows = silent_restart(tmp_path, 100, 0.001).run.record.table("estimates").to_pylist()
-    assert all(row["age_s"] <= row["t_s"] + 0.01 for row in rows)
+@pytest.mark.parametrize("step_s", [0.001, -1000, DAY_S])
+def test_no_evidence_is_older_than_its_stake_once_the_time_is_proven_after_a_restart(tmp_path, step_s):
+    report, _ = run(
+        tmp_path, lambda ids: [clock(1300, s := {"ids": ids[:15]}, step_s=step_s), crash(1200, s, 1200)], 55
+    )
+    rows = report.run.record.table("estimates").to_pylist()
+    assert all(row["age_s"] <= row["t_s"] + 0.01 for row in rows if not 2400 <= row["t_s"] < 3000)
 
 
 @pytest.mark.parametrize("has_fixes", [False, True])

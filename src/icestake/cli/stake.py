@@ -127,8 +127,8 @@ def _write(path: Path, stake_id: str, scenario: str | None, devices: dict[str, s
     click.echo(f"Wrote {path}, with the radio at {ports.radio} and {f'GPS at {ports.gps}' if ports.gps else 'no GPS'}.")
     if not config.office_key:
         click.echo(f"It takes no change of settings, since {scenario} is not in a fleet's folder.")
-    for risk in risks_of(config):
-        click.echo(risk)
+    if risks := risks_of(config):
+        click.echo("\n- ".join(["It will refuse to start until you have amended it.", *risks]))
 
 
 def _as_text(report: Mapping[str, Any], ids: Mapping[int, str]) -> str:

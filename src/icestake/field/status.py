@@ -22,6 +22,7 @@ from icestake.record.office_parts import is_office
 from icestake.record.promises.budget import WINDOW_S
 from icestake.record.run import Run, open_run
 from icestake.record.uncollected import LogFills
+from icestake.stake.clock.logbook import UNKNOWN_DOWNTIME_S
 from icestake.stake.ports import DAY_S
 from icestake.world.dozing import longest_sleep_s
 
@@ -238,6 +239,8 @@ def _silence(stake: Data, status: Data) -> str:
         return "publishes nothing"
     if (stake["next_s"] or stake["published_s"]) < status["t_s"] * (1 - 2 / status["round"]):  # two rounds ago
         return f"last published at {stake['published_s']:,.0f} s"
+    if stake["age_s"] >= UNKNOWN_DOWNTIME_S:
+        return "runs, but has heard nothing since it restarted"
     return f"runs, but has heard nothing for {stake['age_s']:,.0f} s"
 
 

@@ -66,6 +66,7 @@ from icestake.record.pulse import Pulse
 from icestake.record.run import open_run
 from icestake.record.uncollected import LogFills
 from icestake.stake.ledger.records import FIRST_NOTICED
+from icestake.stake.clock.logbook import UNKNOWN_DOWNTIME_S
 from icestake.stake.ports import DAY_S, DataSheet
 from icestake.stake.uplink.renewals import lease_s
 from icestake.world.run_folder import KEPT_FOLDER, SCENARIO_FOLDER, read_run
@@ -212,7 +213,7 @@ class Survey:
     def _places(self, t_s: float) -> Published:
         stakes = self.past.snapshot(t_s)
         ages_s = np.zeros(len(stakes.names))
-        ages_s[stakes.stake] = stakes.age_s
+        ages_s[stakes.stake] = stakes.age_s * (stakes.age_s < UNKNOWN_DOWNTIME_S)  # a restart is no silence
         return Published(places_of(stakes, self.range_m), places_of(stakes, self.range_m, SEARCH_EVERY_S), ages_s)
 
     def gone_at(self, t_s: float) -> dict[str, bool]:

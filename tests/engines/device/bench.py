@@ -125,7 +125,7 @@ class Computer:
         self.cables = [self.radio, self.gps] if self.gps else [self.radio]
         devices = {"data": "data"} | {cable.path.name: cable.path.name for cable in self.cables}
         self.config = folder / "stake.toml"
-        self.config.write_text(config_text(scenario, self.id, devices))
+        self.config.write_text("unsigned = true\n" + config_text(scenario, self.id, devices))
         self.reports = []
         self.boot()
 

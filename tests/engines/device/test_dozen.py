@@ -29,7 +29,7 @@ def survey(folder, age_s):
         for n, (dx, dy, dz) in enumerate(jitter.tolist())
     ]
     start = datetime.now(UTC) - timedelta(seconds=age_s / SPEEDUP)
-    keys = {"crs": "EPSG:3413", "start": start, "terrain": {"altimeter": "fixed"}}
+    keys = {"survey": "dozen", "crs": "EPSG:3413", "start": start, "terrain": {"altimeter": "fixed"}}
     return support.make(folder, stakes, {}, duration_s=2 * DAY_S, **keys)
 
 

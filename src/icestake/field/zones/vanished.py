@@ -12,6 +12,7 @@ from icestake.field.places import PAD_M, REGION_SCALE, TIGHT_M, likely_places, l
 from icestake.field.zones.trail import Trail
 from icestake.record.alarms import Standing
 from icestake.record.estimates import Estimates
+from icestake.stake.clock.logbook import UNKNOWN_DOWNTIME_S
 from icestake.stake.ports import DAY_S, DataSheet
 from icestake.world.scenario import FieldReadings
 
@@ -179,7 +180,8 @@ def _last_reach_m(stakes: Estimates) -> np.ndarray:
 
 def _has_widened(stakes: Estimates) -> np.ndarray:
     """Whether each had a place at its last evidence, and has none now."""
-    return (_last_reach_m(stakes) <= TIGHT_M) & (longest_axis_m(stakes) > TIGHT_M)
+    is_known = stakes.age_s < UNKNOWN_DOWNTIME_S  # a stake that has restarted may not know its age
+    return is_known & (_last_reach_m(stakes) <= TIGHT_M) & (longest_axis_m(stakes) > TIGHT_M)
 
 
 def _pace(log: FieldReadings, t_s: float, stakes: int) -> tuple[np.ndarray, float]:

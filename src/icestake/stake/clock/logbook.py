@@ -13,7 +13,6 @@ from icestake.stake.radio.bucket import RUSH_S
 
 LEASE_ROUNDS = 20  # an entry is written at least this often
 UNKNOWN_DOWNTIME_S = 365 * DAY_S  # the longest that is allowed for
-UNSEEN_SHARE = 2 / 3  # of the time for which a disk has had evidence
 MOST_CLOCK_ERROR_S = 150.0  # clocks that are worse than this are not trusted to agree
 _SLOT = "clock"
 _ENTRY = struct.Struct("<7d")
@@ -83,36 +82,24 @@ def _last_wake_s(disk: Disk, last: Entry) -> float:
     return -math.inf
 
 
-def unseen_s(last: Entry, evidence_s: float | None, lease_s: float) -> float:
-    """What a restart adds to the age. No evidence is older than the disk, and a next restart needs a share too."""
-    lived_s = max((evidence_s or 0.0) - last.doubt_s - last.first_s, 0.0)
-    return min(max(lease_s - last.doubt_s, UNSEEN_SHARE * lived_s), lived_s, DAY_S)
-
-
 def at_boot(disk: Disk, clock_s: float, model: Model, tolerance_s: float, budget_s: float) -> tuple[Entry, bool]:
     """A life's first entry, and whether its time is only a guess because the clock has been set back.
 
     The clock may have been stepped while the stake was off, and a step back can pass for a shorter downtime. So the
-    budget goes on as if no time had passed, and the age, until it is known better, as if more had than the clock shows.
+    budget goes on as if no time had passed, and the age, until the time is proven, as if the longest had.
     """
     lease_s = LEASE_ROUNDS * model.round_s
     last, evidence_s = _load(disk), stored_evidence_s(disk)
     if last is None:
         last = Entry(-tolerance_s, 0.0, 0.0, 0.0, 0.0, budget_s, math.inf)
     else:
-        if evidence_s is not None and evidence_s > last.first_s + 1:
-            last = last._replace(doubt_s=max(last.doubt_s, 0.0))
-        doubt_s = last.doubt_s + unseen_s(last, evidence_s, lease_s)
+        doubt_s = max(last.doubt_s, 0.0) + UNKNOWN_DOWNTIME_S
         last = last._replace(doubt_s=doubt_s, budget_s=max(last.budget_s, budget_s, RUSH_S))
     floor_s = last.time_s if evidence_s is None else max(last.time_s, evidence_s)
     offsets_s = [last.offset_s, 0.0] if abs(last.offset_s) > tolerance_s else [last.offset_s]  # it may have been mended
     earliest_s = max(floor_s, _last_wake_s(disk, last)) - 1.0
     possible_s = [offset_s for offset_s in offsets_s if clock_s + offset_s >= earliest_s]
-    if possible_s:
-        offset_s = min(possible_s)
-        doubt_s = last.doubt_s + max(possible_s) - offset_s
-    else:
-        offset_s, doubt_s = max(floor_s, 0.0) + lease_s - clock_s, last.doubt_s + UNKNOWN_DOWNTIME_S
+    offset_s = min(possible_s, default=max(floor_s, 0.0) + lease_s - clock_s)
     now_s = clock_s + offset_s
-    entry = last._replace(time_s=now_s, offset_s=offset_s, doubt_s=doubt_s, first_s=min(last.first_s, now_s))
+    entry = last._replace(time_s=now_s, offset_s=offset_s, first_s=min(last.first_s, now_s))
     return entry, not possible_s

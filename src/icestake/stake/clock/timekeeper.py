@@ -75,6 +75,7 @@ class Timekeeper:
             False,
             0,
         )  # by a neighbour without that proof; and until when it is owed
+        self._has_gone_back = False  # by taking another time
         self._ran_s = math.inf  # the earliest time at which a reading shows it running
         self._merit = merit_of(self.now_s, is_guess)
         self._evidence_s: float | None = None
@@ -237,6 +238,7 @@ class Timekeeper:
         if best is own or abs(best.time_s - self.now_s) < self.tolerance_s / 2:
             return False
         self._shift(best.time_s - self.now_s)
+        self._has_gone_back |= best.time_s < self.now_s
         self.now_s = best.time_s
         poll.change(self._origin_s, best.clocks, self._round)
         self._kept_from_s = self._timer_s - (best.kept_s if best.backing else min(best.kept_s, own.kept_s))
@@ -324,7 +326,8 @@ class Timekeeper:
 
     def _share_proof(self, agreeing: list[wire.Message]) -> None:
         """A tick beyond `ALL_TICKS` says that its sender's time is proven."""
-        if not self._is_proven and any(each.tick > wire.ALL_TICKS and self._is_fresh(each) for each in agreeing):
+        wants_proof = not self._is_proven or self._doubt_s >= logbook.UNKNOWN_DOWNTIME_S
+        if wants_proof and any(each.tick > wire.ALL_TICKS and self._is_fresh(each) for each in agreeing):
             self._prove()
         self._is_word_wanted |= any(0 < each.tick <= wire.ALL_TICKS for each in agreeing)
         if self._is_word_wanted and self._is_proven:
@@ -334,8 +337,8 @@ class Timekeeper:
 
     def _prove(self) -> None:
         self._is_proven, self._kept_from_s = True, min(self._kept_from_s, self._timer_s - self.now_s)
-        if 0 < self._doubt_s < logbook.UNKNOWN_DOWNTIME_S and self._round > 1 and not self.is_clock_wrong:
-            self._doubt_s = 0.0  # the clock hid no downtime
+        if self._round > 1 and not self._has_gone_back:  # else its evidence may bear a date from another time
+            self._doubt_s = min(self._doubt_s, 0.0)
 
     def _shift(self, by_s: float) -> None:
         self._offset_s += by_s
@@ -408,7 +411,5 @@ class Timekeeper:
         stored_s = logbook.stored_evidence_s(self._disk)
         evidence_s = self.now_s if stored_s is not None and stored_s > self.now_s else None
         logbook.save(self._disk, entry, evidence_s)
-        # A power cut can take the notes of later wakes, so it must not get staler than a restart allows for.
-        wait_s = min(self._lease_s, logbook.unseen_s(entry, stored_s, self._lease_s))
         self._entry_s = self.now_s
-        self._save_s = self.now_s + wait_s * (1 - self._own % 64 / 128)  # stakes that boot together write apart
+        self._save_s = self.now_s + self._lease_s * (1 - self._own % 64 / 128)  # stakes that boot together write apart
