@@ -324,13 +324,14 @@ def test_a_step_back_that_is_two_rounds_longer_than_the_downtime_is_seen(tmp_pat
     assert check_runs(tmp_path / "run", central=False).promises["widening"].holds
 
 
-@pytest.mark.parametrize("step_s", [0.001, -1000, DAY_S])
-def test_no_evidence_is_older_than_its_stake_once_the_time_is_proven_after_a_restart(tmp_path, step_s):
+@pytest.mark.parametrize(("step_s", "until_s"), [(0.001, 3000), (-1000, 3000), (DAY_S, 3600)])
+def test_no_evidence_is_older_than_its_stake_once_the_time_is_proven_after_a_restart(tmp_path, step_s, until_s):
+    """A district whose clocks are ahead must first be outvoted, stake by stake."""
     report, _ = run(
-        tmp_path, lambda ids: [clock(1300, s := {"ids": ids[:15]}, step_s=step_s), crash(1200, s, 1200)], 55
+        tmp_path, lambda ids: [clock(1300, s := {"ids": ids[:15]}, step_s=step_s), crash(1200, s, 1200)], 65
     )
     rows = report.run.record.table("estimates").to_pylist()
-    assert all(row["age_s"] <= row["t_s"] + 0.01 for row in rows if not 2400 <= row["t_s"] < 3000)
+    assert all(row["age_s"] <= row["t_s"] + 0.01 for row in rows if not 2400 <= row["t_s"] < until_s)
 
 
 @pytest.mark.parametrize("has_fixes", [False, True])

@@ -65,8 +65,8 @@ from icestake.record.office_parts import is_office
 from icestake.record.pulse import Pulse
 from icestake.record.run import open_run
 from icestake.record.uncollected import LogFills
-from icestake.stake.ledger.records import FIRST_NOTICED
 from icestake.stake.clock.logbook import UNKNOWN_DOWNTIME_S
+from icestake.stake.ledger.records import FIRST_NOTICED
 from icestake.stake.ports import DAY_S, DataSheet
 from icestake.stake.uplink.renewals import lease_s
 from icestake.world.run_folder import KEPT_FOLDER, SCENARIO_FOLDER, read_run

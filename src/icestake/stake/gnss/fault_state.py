@@ -30,6 +30,7 @@ SETTLED = 0.01  # a former track that is less probable than this is forgotten
 FREE_M = 0.025  # where ice may move further in a round, the mesh leans on the fixes, and is no witness to them
 RELAX_ROUNDS = 5.0  # for each hop between anchors: a mesh hid a 7 m error until round 46, over 6 hops
 RELAX_HOPS = 6.0  # over fewer, diffusion is the quicker, and its time goes as their square
+PASSING_M = 4.0  # the largest error that a fresh mark lets pass: see `mark_check.OUTRUN_M`
 SUSPECT_LINKS = 10.0  # a likely error of so many times a link's convicts no receiver, but keeps an alarm standing
 
 
@@ -213,10 +214,18 @@ class FaultState:
         test.offset_m = others.tied_m(receiver, fellows, is_wary, is_lone)
         if (test.may_grow or self.verdict.disputed) and len(everyone.slots) > len(trusted.slots):
             test.may_be_tied = others.tied_m(receiver, everyone, self.verdict.disputed, is_lone) > 0
+        if test.offset_m > self._most_offset_m(receiver, others.now_s):  # so a baseline is wrong, and no receiver
+            test.offset_m, test.may_be_tied = 0.0, False
         if test.may_be_tied and self.verdict.disputed and not test.offset_m:
             test.offset_m = self.verdict.doubt_m / math.sqrt(TIED)
         if test.offset_m:
             test.wrong, test.error_m2, test.is_cleared = 1.0 if self._jump else IN, TIED * test.offset_m**2, False
+
+    def _most_offset_m(self, receiver: Receiver, now_s: float) -> float:
+        """Proven tracks that have not jumped can only have crept apart, each at the speed bound against the ice's."""
+        if self.has_jumped or not (receiver.is_proven and all(each.is_proven for each in self._beacons.witnesses())):
+            return math.inf
+        return 2.0 * (PASSING_M + 2.0 * self._model.bound_m_per_s * now_s)
 
     def _weigh_jump(self, test: _Test) -> None:
         """Witnesses must choose the track after a jump over the one before it, however long ago that was."""
