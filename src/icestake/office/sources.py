@@ -11,7 +11,7 @@ from icestake.files import identity, listed, read_around
 from icestake.office import spool
 from icestake.office.intake import TABLES
 from icestake.record import journal
-from icestake.record.office_parts import is_office
+from icestake.record.office_parts import KEYS_FOLDER, is_office
 from icestake.storage import ack_log, parquet
 from icestake.storage.copies import find_copies
 from icestake.storage.holdings import DUMP_KEY
@@ -47,7 +47,7 @@ _PACKED = re.compile(
 )
 _SYSTEMS = re.compile(r"\.Trash.*|\.Spotlight.*|\.fseventsd|\$RECYCLE\.BIN|System Volume Information|\.git|\.venv")
 _BY_LIST = "For its readings, import the list that `icestake readings` writes"
-_OFFICES_OWN = {*TABLES, "alarms", SCENARIO_FOLDER}
+_OFFICES_OWN = {*TABLES, "alarms", KEYS_FOLDER, SCENARIO_FOLDER}
 
 
 def find_sources(paths: Sequence[Path], out: Path, problems: list[str]) -> list[tuple[Kind, Path]]:

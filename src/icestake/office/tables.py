@@ -1,5 +1,6 @@
 """An office's tables. Each is a set, kept in a file for each day, so no order or repeat changes its rows."""
 
+import math
 from collections.abc import Iterable, Iterator
 from itertools import groupby
 from pathlib import Path
@@ -12,6 +13,7 @@ from icestake.files import listed, make_folder
 from icestake.office.accounts import Accounts
 from icestake.office.identity import sift_readings
 from icestake.office.intake import RESTART, TABLES
+from icestake.office.keys import digest, remember
 from icestake.office.lapses import with_lapses
 from icestake.office.renewed import renewed_estimates
 from icestake.record.office_parts import ALARMS_PART, Count, footer, read_counts, shortfalls, uncounted, write_list
@@ -23,6 +25,7 @@ from icestake.storage.reading_ids import as_recorded, stems
 _READING, _MOMENT = ["reading", "range_m"], ["t_s", "stake"]
 _KEYS = {"reported": [*_MOMENT, "about", "kind", "raised"], "acks": _READING, "collected": _READING}
 _KEYS |= {"renewals": ["t_s", "entry"]} | {name: TABLES[name].names[:-1] for name in ("news", "conflicts")}
+_IDENTIFIED = "reported", "acks", "collected"
 _REPORT_DAYS = range(3)  # before a renewal's own, in which its report may lie
 _NEWS_DAYS = range(-1, 3)  # likewise for the news that an estimate rests on
 _LAPSE_DAYS = 3  # after the one on which an alarm was last named. No run of news is in use for longer
@@ -39,7 +42,7 @@ class Tables:
         self._is_writing = False
         for part in uncounted(out, self.counts):  # after a kill, or from an earlier release
             with parquet.reading(out / part) as file:
-                self._count(part, file.read(["t_s"], use_threads=False))
+                self._count(part, file.read(use_threads=False))
         if shortfalls(out, self.counts):
             self._mend()
 
@@ -149,12 +152,16 @@ class Tables:
         make_folder((path := self._out / part).parent)
         with parquet.writing(path, rows.schema, write_statistics=["t_s"]) as writer:
             writer.write_table(rows, max(len(rows), 1))
-            writer.add_key_value_metadata(footer(part, follows or self.counts))
+            keys = _keys_of(part, rows)
+            writer.add_key_value_metadata(footer(part, follows or self.counts) | (digest(keys) if keys else {}))
         self._count(part, rows if "/day" in part else rows.slice(0, 0))  # one that is made anew may shrink
 
     def _count(self, part: str, rows: pa.Table) -> None:
         self.counts -= {each for each in self.counts if each.part == part and each.is_met_by(rows)}
-        self.counts.add(Count.of(part, rows))
+        count = Count.of(part, rows)
+        if (keys := _keys_of(part, rows)) and (ever := len(remember(self._out, part, keys))) > len(rows):
+            count = Count(part, ever, math.inf)  # the lost rows may be of any time
+        self.counts.add(count)
 
 
 def part_paths(office: Path, name: str, stem: str = "day") -> list[Path]:
@@ -168,6 +175,12 @@ def read_parts(office: Path, name: str, stem: str = "day") -> Iterator[pa.Table]
 def read_part(path: Path, name: str) -> pa.Table:
     with parquet.reading(path) as file:
         return parquet.read_all(file, TABLES[name], {"serial": None})
+
+
+def _keys_of(part: str, rows: pa.Table) -> pa.Table | None:
+    """None for a part whose rows stakes soon renew, or that is made of others."""
+    name = part.partition("/")[0]
+    return rows.select(_KEYS[name]) if name in _IDENTIFIED else None
 
 
 def _part(name: str, day: int) -> str:

@@ -1,11 +1,13 @@
 """What marks an office's folder, and the counts by which a part that is lost or older than the rest is noticed.
 
 The list of parts counts the rows of each. Since that list may be the old one, each part of estimates/ also counts the
-readings and alarms that it came after, and alarms/ those that it was made of.
+readings and alarms that it came after, and alarms/ those that it was made of. A count is of all the
+rows that a part has ever had, by their keys in keys/, so other rows do not hide a loss.
 """
 
 import zlib
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -19,11 +21,11 @@ from icestake.world.document import read_bytes
 from icestake.world.run_folder import RUN_FILE, SCENARIO_FOLDER, read_run
 
 ENGINE, FORMAT = "office", 2  # the list of format 1 has only names, and is not there until it has one
-LIST_FILE, ALARMS_PART = "parts.txt", "alarms/all.parquet"
+LIST_FILE, ALARMS_PART, KEYS_FOLDER = "parts.txt", "alarms/all.parquet", "keys"
 LOCK_FILE, BUSY_FILE = ".writing", ".busy"  # a writer locks both. Readers lock only the second
 _FOLLOWS = {"estimates": ("reported/", "acks/", "collected/"), "alarms": ("reported/",)}
 _WRITING = b"writing\n"  # begins the list while parts may be newer than it
-_KEY = "icestake.office"
+_KEY, DIGEST_KEY = "icestake.office", "icestake.keys"
 
 
 class Count(NamedTuple):
@@ -103,7 +105,7 @@ def shortfalls(office: Path, counts: Iterable[Count]) -> dict[Count, str]:
     for count in sorted(counts):
         path = office / count.part
         try:
-            is_met = path.exists() and _meets(path, count)
+            is_met = path.exists() and _meets(path, count) and not _has_other_rows(office, count.part)
             if is_met and count.rows and count.part.startswith(_FOLLOWS["alarms"]):
                 if (path := office / ALARMS_PART).exists() and made_of is None:
                     made_of = {each.part: each.rows for each in parsed(_followed(path))}
@@ -147,6 +149,19 @@ def _meets(path: Path, count: Count) -> bool:
         if file.num_row_groups == 1 and times and times.has_min_max and times.max <= count.until_s:
             return file.metadata.num_rows >= count.rows
         return count.is_met_by(file.read(["t_s"], use_threads=False))
+
+
+def keys_path(office: Path, part: str) -> Path:
+    return office / KEYS_FOLDER / part.replace("/", "-")
+
+
+def _has_other_rows(office: Path, part: str) -> bool:
+    """As many as it should have. Releases up to 0.10.0 kept no keys."""
+    found = []
+    for path in keys_path(office, part), office / part:
+        with suppress(UserError), parquet.reading(path) as file:
+            found.append((file.metadata.num_rows, (file.metadata.metadata or {})[DIGEST_KEY.encode()]))
+    return len(found) == 2 and found[0][0] == found[1][0] and found[0] != found[1]
 
 
 def _followed(path: Path) -> list[str]:
