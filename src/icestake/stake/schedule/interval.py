@@ -13,6 +13,7 @@ from icestake.stake.radio.link import SINGLE_SIGMAS, LinkRange
 OFF_SIGMAS = 3.5  # the newest results are off their trend if their mean is this far out, beyond the tolerance ...
 FEW = 4  # ... or further if there are fewer than this, since a mean that is picked for being far out is biased
 MAX_RESULTS = 400
+MOST_DRIFT_M = 1.5  # a wild result counts as no further off
 
 
 class Result(NamedTuple):
@@ -28,6 +29,7 @@ class Interval:
         self.slot_s = self.probe_s = math.inf  # when the next regular result is due, and any other
         self.due_s: float | None = None  # of the next result of any kind; None until it is worked out again
         self.grown = 0  # results running that showed growth, while a full log could not record it
+        self._drift_m = 0.0  # the running mean of how far those that a full log cannot take are off the trend
         self.probes = 0  # in a row
         self.link: LinkRange | None = None  # as last seen
         self.offs_m: list[float] = []  # how far its last two results were off the trend of their time ...
@@ -49,6 +51,11 @@ class Interval:
         """Ice that has only slowed or halted gains nothing on the mesh, so such a result counts as on its trend."""
         least_m, most_m = sorted((link.at(t_s), link.slant_m))
         self.offs_m, self.off_s = [*self.offs_m[-1:], range_m - min(max(range_m, least_m), most_m)], t_s
+
+    def note_drift(self, off_m: float) -> float:
+        """The larger of that and the mean of the last few. Among many results, some agree with a stale range."""
+        self._drift_m += (min(max(off_m, -MOST_DRIFT_M), MOST_DRIFT_M) - self._drift_m) / FEW
+        return max(abs(off_m), abs(self._drift_m))
 
     def forget_before(self, t_s: float) -> None:
         if self.results and self.results[0].t_s < t_s:

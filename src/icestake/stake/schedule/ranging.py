@@ -380,7 +380,8 @@ class Ranger:
         if is_slot:
             interval.slot_s = self._next_slot_s(peer, now_s)
         if gap_s == math.inf:
-            if link and abs(range_m - link.at(now_s)) < TOLERANCE_M + TREND_SIGMAS * math.sqrt(self._noise_m2):
+            off_m = interval.note_drift(range_m - link.at(now_s)) if link else math.inf
+            if off_m < TOLERANCE_M + TREND_SIGMAS * math.sqrt(self._noise_m2):
                 self._neighbours.table[peer.slot, CHECKED] = now_s
             return []
         interval.add(Result(now_s, range_m, is_slot or not is_mine))
