@@ -53,9 +53,9 @@ class Interval:
         self.offs_m, self.off_s = [*self.offs_m[-1:], range_m - min(max(range_m, least_m), most_m)], t_s
 
     def note_drift(self, off_m: float) -> float:
-        """The larger of that and the mean of the last few. Among many results, some agree with a stale range."""
+        """The larger of that and the last few's mean, scaled alike. Among many results, some fit a stale range."""
         self._drift_m += (min(max(off_m, -MOST_DRIFT_M), MOST_DRIFT_M) - self._drift_m) / FEW
-        return max(abs(off_m), abs(self._drift_m))
+        return max(abs(off_m), math.sqrt(FEW) * abs(self._drift_m))
 
     def forget_before(self, t_s: float) -> None:
         if self.results and self.results[0].t_s < t_s:
