@@ -14,7 +14,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | --- | --- | --- | --- |
 | K110's rest | a drive that spoils more, under `run` | `test_copies` | |
 | K101's rest | a late refill of all neighbours | `though_its_links_have_got_worse` | |
-| K4 | slow crevasses | `a_short_slow_crevasse_is_found`, `between_them_shrinks_as_much`, `five_gaps_side_by_side` | |
+| K4 | gaps in ice that shrinks | `between_them_shrinks_as_much` | 1 to 2 m in rough ice |
 | K6's rest | a late `cut` under heavy loss | none | |
 | K8's, K111's rest | the office's lease | `nothing_arrives_from_its_banks` | an overloaded gateway |
 | K146's rest | the office closes | `no_map_of_real_stakes`, `goes_by_a_longer_range_again` | |
@@ -39,8 +39,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | P94 | an age that errs old | `not_much_too_old` | |
 | new | a falling epoch | `test_lost_disk_and_clock` | |
 | K36, K121 | unnamed surveys, in hand-written or older files | `another_ranging_address` | |
-| K27's rest | false crevasses at brinks, behind groups and on rough ice | none | |
-| the rest of page-4 and page-5 | rates, false lines | none | |
+| K27's rest | false crevasses at brinks, at surges' edges and behind groups at the edge | none | |
 | K24 | no `lost` | `vanishes_from_a_crowd` | five together |
 | K124 | a host without its folder | `a_replacement_repeats_no_row` | |
 | K127's rest | a mistyped position on the ice | none | |
@@ -56,7 +55,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K44, K138 | a radio without `ANSWERED`, with a hand-written or older file | none | |
 | K37, K39, K40, K41 | `recovery` | `test_recovery_misses`, `of_instruments_too`, `with_live_altimeters_such_ground` | a flat battery, whose cases pass since a redraw |
 | K38, K141 | `recovery` at full size | none | |
-| K46 | a field of crevasses | `a_field_of_crevasses_is_found`, `a_gap_in_every_lane` | |
+| K46 | a field of crevasses | `a_field_of_crevasses_is_found` | |
 | K139 | batteries miss the season | `would_last_a_season` | |
 | K140 | a gateway's capacity | none | |
 | K47, K142 | missed targets | `under_four_mib` | all but memory |
