@@ -2,8 +2,6 @@
 
 from dataclasses import replace
 
-import pytest
-
 from icestake.record.reader import Record
 from icestake.world.scenario import load_scenario
 from tests.stake.integrity.test_failure_detector import fault, run
@@ -32,10 +30,11 @@ def test_a_moved_group_gives_up_its_place_though_its_neighbours_take_the_move_fo
     assert report.promises["honest"].holds and not named, report.text()
 
 
-@pytest.mark.parametrize("rounds", [80, 110])
-def test_every_stake_of_a_moved_group_raises_the_alarm(tmp_path, rounds):
+def test_every_stake_of_a_moved_group_raises_the_alarm_before_it_is_usable_again(tmp_path):
     scenario = load_scenario(CASES / "moved-beside-a-pause" / "scenario.toml")
-    scenario = replace(scenario, duration_s=rounds * scenario.round_s)
-    judged(scenario, tmp_path)
-    named = {row["about"] for row in Record(tmp_path).table("alarms").to_pylist() if row["kind"] == "moved"}
-    assert named >= {scenario.stakes.ids[row] for row in scenario.faults[0].stakes}
+    scenario = replace(scenario, duration_s=110 * scenario.round_s)
+    usable = judged(scenario, tmp_path).scores.usable
+    alarms = [row for row in Record(tmp_path).table("alarms").to_pylist() if row["kind"] == "moved" and row["raised"]]
+    for row in scenario.faults[0].stakes:
+        named_s = [each["t_s"] for each in alarms if each["about"] == scenario.stakes.ids[row]]
+        assert named_s and not usable[70 : int(min(named_s) // scenario.round_s), row].any()

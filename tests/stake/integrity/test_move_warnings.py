@@ -1,7 +1,8 @@
 """One stake's suspicion that it was moved does not restart its neighbours, and a crowd gives no cause for one."""
 
-from icestake.stake.integrity.move_notice import WARNING_HOPS
+from icestake.stake.integrity.move_notice import NEWS_HOPS, WARNING_HOPS
 from icestake.stake.ports import Ellipse, address
+from icestake.stake.radio import wire
 from tests.stake.integrity.test_displacement import moved_alarms, settled
 from tests.stake.net import ROUND_S, Net, grid, opened
 
@@ -83,6 +84,17 @@ def test_a_wild_result_among_peers_that_are_too_short_of_bytes_to_speak_is_no_mo
     net.run(9)._range_m = lambda a, b: None if {a, b} == {"3,3", "3,4"} else ranges_m(a, b)
     life.displacement.take(net.rounds * ROUND_S, [(life.neighbours.peers[heard], 270.0)])
     assert net.run(25).stakes["3,3"].life is life
+
+
+def test_one_broken_link_and_news_of_a_moved_group_close_the_ground_without_a_restart():
+    net = settled()
+    ranges_m, before = net._range_m, lives(net)
+    net._range_m = lambda a, b: ranges_m(a, b) + 30.0 * ({a, b} == {"3,3", "3,4"})
+    monitor = net.stakes["3,3"].life.displacement
+    monitor._unchecked = True
+    assert net.run(8).is_open("3,2") and monitor._broken_m
+    net.stakes["3,0"].life._outbox.post(wire.MOVED, None, bytes((0, NEWS_HOPS)), eager=3)
+    assert not any(map(net.run(6).is_open, ("3,3", "3,2"))) and lives(net) == before
 
 
 def test_peers_that_lose_their_seats_in_a_crowd_do_not_vote_as_silent():

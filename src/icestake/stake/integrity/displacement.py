@@ -86,7 +86,7 @@ class DisplacementMonitor:
         self._acquaintances: set[Peer] = set()  # those with a say in it
         self._misplaced: set[Peer] = set()  # new peers whose beliefs are not heard until they begin a new life
         self._met: dict[Peer, bool] = {}  # the open vote's strangers, settled or not, and whether each link is new
-        self._group_s = -math.inf  # when it last heard that a group was moved
+        self._group_s = self._warned_s = -math.inf  # when it last heard that a group was moved, and last warned
         self._opened_s, self._opened, self._broke, self._doubted = 0.0, 0, 0, math.inf
         self._former_m: dict[Peer, float] = {}  # these links' ranges before they all jumped alike ...
         self._jumped_s, self._jumped_m = -math.inf, 0.0  # ... at this time, and by so much
@@ -185,6 +185,9 @@ class DisplacementMonitor:
         for address in self._unmet_m.keys() & self._neighbours.peers.keys():
             if (met := self._neighbours.peers[address]).link:
                 self._former_m[met] = self._unmet_m.pop(address)
+        if self._is_on_a_rim and self._warned_s < self._opened_s:
+            self._warned_s = self._neighbours.heard_s
+            self._news.warn()
         self._news.review()
         self._note_home()
         table = self._neighbours.table
@@ -200,6 +203,13 @@ class DisplacementMonitor:
         is_due = self._unchecked or self._is_stranded or silent > max(self._silent, RIM_SIGNS - 1)
         self._silent, self._unchecked = silent, False
         return is_due
+
+    @property
+    def _is_on_a_rim(self) -> bool:
+        """Whether a group near by was moved, and a link of its own has broken. One is too few for a vote."""
+        if self._group_s < self._neighbours.heard_s - OPEN_ROUNDS * self._model.round_s or self._is_slight(0):
+            return False
+        return any(peer.link and not peer.link.disputed for peer in self._broken_m.keys() - self._excused)
 
     def _has_lost_most_links(self) -> bool:
         """And has not found all the others whole since. Any of those may be the one link that a move has broken."""

@@ -52,6 +52,12 @@ class MoveNotice:
     def close(self) -> None:
         self._closed_until = self._outbox.round + CLOSED_ROUNDS
 
+    def warn(self) -> None:
+        """For a stake whose own link has broken. It closes too."""
+        self.close()
+        if self._warning.take(WARNING_HOPS, self._outbox.round):
+            self._post()
+
     def hear(self, body: bytes, is_companion: bool) -> bool:
         """Returns whether it is a new warning. That counts only from a companion, whose old link is whole."""
         now, (warning_hops, news_hops) = self._outbox.round, body.ljust(2, b"\0")[:2]
