@@ -39,7 +39,7 @@ therefore an expected failure with a ceiling of its own (`known_misses`), and so
 Tests that read a stake's private fields go when its parts are replaced, and take their faults with them. A case is a scenario and an `expect.toml`, judged from the record alone.
 The file stands beside each scenario, and not in it, because a scenario with an unknown key is an error. It is not one file for all, since every change would then meet there.
 
-The first 36 cases came from 22 tests. Each now has to keep all four strict promises, where most of those tests asserted only `honest`, or only one figure.
+The first 36 cases came from 25 tests. Each now has to keep all four strict promises, where most of those tests asserted only `honest`, or only one figure.
 I guessed that all would pass that. Four did not: they move over a tenth of their stakes, and coverage counts a moved stake from the moment of its move, so no design could keep `honest` there.
 They say so (`moves_over_a_tenth`), and keep their old limits.
 
