@@ -6,14 +6,15 @@ import pytest
 from benchmarks.grounds import six_neighbours
 from icestake.world.builtin import Layout, Survey, survey
 from icestake.world.scenario import load_scenario
+from tests.stake.gnss.test_marks import UNMARKED
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
 
 
-def with_four_wrong(folder, made, rounds, offset_m=(15, 5)):
+def with_four_wrong(folder, made, rounds, offset_m=(15, 5), gps=UNMARKED):
     ids = [made.stakes.ids[row] for row in np.flatnonzero(made.stakes.gps)[:4]]
     fault = {"kind": "gps_error", "start_s": 0, "offset_m": list(offset_m), "select": {"ids": ids}}
-    path = Survey(made.stakes, made.settings | {"duration_s": 60 * rounds, "fault": [fault]}).write(folder)
+    path = Survey(made.stakes, made.settings | {"duration_s": 60 * rounds, "fault": [fault], "gps": gps}).write(folder)
     return judged(load_scenario(path), folder / "run").scores
 
 
@@ -31,7 +32,9 @@ def test_thin_ground_stays_closed_once_its_mesh_has_shown_the_offset(tmp_path):
 
 
 def test_thin_ground_opens_once_its_mesh_has_shown_none(tmp_path):
-    assert judged(load_scenario(thin(2).write(tmp_path)), tmp_path / "run").scores.usable[-1].mean() > 0.6
+    made = thin(2)
+    path = Survey(made.stakes, made.settings | {"gps": UNMARKED}).write(tmp_path)
+    assert judged(load_scenario(path), tmp_path / "run").scores.usable[-1].mean() > 0.6
 
 
 @pytest.mark.parametrize("offset_m", [12, 60])
@@ -63,7 +66,7 @@ def with_most_wrong(folder, seed, first_round, rounds, wrong=6):
 
 
 def test_four_of_six_receivers_that_share_an_offset_mislead_nobody_on_thin_ground(tmp_path):
-    scores = with_four_wrong(tmp_path, thin(22), 30)
+    scores = with_four_wrong(tmp_path, thin(22), 30, gps={})
     assert not scores.misleading.any()
 
 

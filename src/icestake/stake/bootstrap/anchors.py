@@ -20,6 +20,7 @@ from icestake.stake.gnss.disputes import Disputes
 from icestake.stake.gnss.kriging import fix_at
 from icestake.stake.gnss.receiver import Receiver
 from icestake.stake.gnss.station import Station
+from icestake.stake.gnss.unexcluded import Unexcluded
 from icestake.stake.model import Model
 from icestake.stake.ports import Fix, Mark
 from icestake.stake.radio.neighbours import Neighbours, tag_of
@@ -49,6 +50,7 @@ class Anchors:
         self.hand = Chirality(neighbours, self.frame, outbox)
         self.station = Station(self.beacons, model, mark)
         self.disputes = Disputes(self.beacons, outbox, model)
+        self._unexcluded = Unexcluded(self.beacons, self.station, model)
         self.receiver: Receiver | None = None  # the station's, while it may be used
         outrun = min(max(model.bound_m_per_s * model.round_s / OUTRUN_M - 1.0, 0.05), 1.0)
         self.speed_m_per_s = self._least_m_per_s = outrun * model.bound_m_per_s  # a working figure for the ice here
@@ -102,6 +104,10 @@ class Anchors:
     def is_vouched(self, now_s: float) -> bool:
         """See `Station.is_vouched`."""
         return self.station.is_vouched(now_s, self.baselines.to_fellows)
+
+    def unexcluded_m(self, now_s: float) -> float:
+        """See `Unexcluded.error_m`."""
+        return self._unexcluded.error_m(now_s, self.baselines.to_fellows, self.frame.thin)
 
     def take_fixes(self, fixes: Sequence[Fix], now_s: float) -> None:
         fellows = self.baselines.to_fellows(now_s)._replace(fits_pose=self._fits_pose)

@@ -276,6 +276,10 @@ class Beacons:
         """Those of them that can convict it."""
         return [each for each in self.witnesses() if not each.verdict.excluded]
 
+    def unproven(self) -> int:
+        """How many of the anchors that are believed no mark has proven."""
+        return sum(not (each.is_proven or each.verdict.excluded) for each in self.held.values())
+
     def steady(self) -> list[Beacon]:
         """Those of them that can acquit it of a jump."""
         return [each for each in self.trusted() if not each.has_jumped]

@@ -17,12 +17,14 @@ class FirstMap:
     def __init__(self, beacons: Beacons, model: Model) -> None:
         self._beacons, self._round_s = beacons, model.round_s
         self._due_s = WORD_ROUNDS * model.round_s  # a stake that comes to tested anchors counts from the survey's start
+        self.unbacked_s = -math.inf  # when its anchors were last both new and untested
 
     def may_open(self, now_s: float, is_backed: bool) -> bool:
         """`is_backed` says that the stake's anchors have passed their test."""
         beacons, round_s = self._beacons, self._round_s
         if not is_backed:
             if beacons.held and not (beacons.are_most_checked or self._waited_before):
+                self.unbacked_s = now_s
                 self._due_s = max(beacons.first_s + WORD_ROUNDS * round_s, now_s + LEAST_ROUNDS * round_s)
             return False
         if now_s <= self._due_s and self._is_proven:

@@ -287,6 +287,20 @@ def tied_m(
     return 0.0
 
 
+def split_by_mesh(tie_points: Points, variances: Floats, fixes: Points) -> tuple[float, float]:
+    """The best offset between two groups of two or more receivers, and the most chi-square that any offset explains."""
+    count, fixes, places = len(fixes), fixes - fixes.mean(), tie_points[:, 0] - tie_points[:, 0].mean()
+    errors = tie_points[:, 1:].T / math.sqrt(PARTICLES)
+    precision = _precision(Figure(places, variances, np.zeros(count, complex)), 0.0, *errors)
+    misses = min((_misses(places, hand) for hand in (fixes, fixes.conj())), key=lambda each: each @ precision @ each)
+    sides = _subsets(count)[: 2 ** (count - 1) - 1]
+    shifts = np.stack([np.hstack([sides, 0 * sides]), np.hstack([0 * sides, sides])], axis=1)
+    pulls, normals = shifts @ precision @ misses, shifts @ precision @ shifts.transpose(0, 2, 1)
+    offsets = np.linalg.solve(normals + _UNHEEDED * np.eye(2), pulls[..., None])[..., 0]
+    explained, is_one = (offsets * pulls).sum(axis=1), np.isin(sides.sum(axis=1), (1, count - 1))
+    return math.hypot(*offsets[np.where(is_one, -1.0, explained).argmax()]), float(explained.max())
+
+
 def is_fold(figure: Figure, fixes: Points, offset_m: float) -> bool:
     """Whether a vast offset hardly shows in any length. A folded patch mirrors the baselines that come through it."""
     lengths_m = np.abs(fixes[1:] - fixes[0])

@@ -47,7 +47,7 @@ class Station:
         self._woke_s = -math.inf
         self._is_vouched = False
         self._agreed_rounds = 0  # running, in which its own baselines have fitted the fixes
-        self._first_map = FirstMap(beacons, model)
+        self.first_map = FirstMap(beacons, model)
         self._stamped = self._judged = -(2**40)
         self._out_s = self._dead_s = math.inf  # since when it has been left out or in dispute, and dead
         self._stamped_tie_m, self._told_s = 0.0, -math.inf  # the time is that of the fix last announced
@@ -118,7 +118,7 @@ class Station:
 
     def is_vouched(self, now_s: float, fellows: Callable[[float], Fellows]) -> bool:
         """Whether the fixes around any stake may place it. See `FirstMap`."""
-        return self._first_map.may_open(now_s, self._is_backed(now_s, fellows))
+        return self.first_map.may_open(now_s, self._is_backed(now_s, fellows))
 
     def _is_backed(self, now_s: float, fellows: Callable[[float], Fellows]) -> bool:
         """Whether most of the stake's anchors have been checked, or its own baselines fit them."""

@@ -66,6 +66,17 @@ class Witnesses(NamedTuple):
         """See `raim.scatter_m2`."""
         return raim.scatter_m2(*self._evidence(receiver, fellows)) if len(fellows.slots) > WITNESSES else 0.0
 
+    def split_by_mesh(self) -> tuple[float, float]:
+        """See `raim.split_by_mesh`. Each tie counts as one on clear links, since a misfit loosens it."""
+        beacons, _, now_s, tilted_m = self
+        table, own = beacons.table, beacons.held.get(beacons.own_tag)
+        slots = [each.slot for each in (own, *beacons.trusted()) if each and 0.0 < table[each.slot, TIED] < HELD_M2]
+        if len(slots) < raim.FEW:
+            return 0.0, 0.0
+        fixes, carried_m = zip(*(fix_at(table[slot], now_s, beacons.bound_m_per_s) for slot in slots), strict=True)
+        variances = beacons.plain_m2[slots] + CLEAR_TIE_M2 + np.square(carried_m) + (0.5 * tilted_m) ** 2
+        return raim.split_by_mesh(beacons.clouds[slots, TIE_POINT], variances, np.array(fixes))
+
     def protection_m2(self, receiver: Receiver, fellows: Fellows) -> tuple[float, float]:
         """See `raim.protection_m2`."""
         awaited = len(self.beacons.trusted()) - len(fellows.slots)
