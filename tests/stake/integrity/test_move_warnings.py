@@ -97,6 +97,31 @@ def test_one_broken_link_and_news_of_a_moved_group_close_the_ground_without_a_re
     assert not any(map(net.run(6).is_open, ("3,3", "3,2"))) and lives(net) == before
 
 
+def test_news_of_a_moved_group_has_the_roads_to_the_anchors_measured_anew():
+    """A road that is too short is from before a move, and the rough region that it gives would miss."""
+    net = settled()
+    beacons = net.stakes["3,3"].anchors.beacons
+    road_m = beacons.nearest_m
+    for stake in net.stakes.values():
+        for beacon in stake.anchors.beacons.held.values():
+            beacon.path //= 2
+    assert net.run(12) and beacons.nearest_m < 0.7 * road_m
+    net.stakes["3,3"].life._outbox.post(wire.MOVED, None, bytes((0, NEWS_HOPS)), eager=3)
+    assert net.run(30) and beacons.nearest_m > 0.9 * road_m
+
+
+def test_a_stake_that_lost_its_anchors_beside_a_moved_group_does_not_open_with_the_first_news():
+    net, group = settled(), {"0,3", "0,4"}
+    for name in group:
+        net.places[name] -= 200
+    net.run(30).stakes["0,3"].life._outbox.post(wire.MOVED, None, bytes((0, NEWS_HOPS)), eager=3)
+    net.run(3)
+    for name in group:
+        net.places[name] += 200
+    assert not any(net.run(1).is_open("0,4") for _ in range(20))
+    assert net.run(25).is_open("0,4")
+
+
 def test_peers_that_lose_their_seats_in_a_crowd_do_not_vote_as_silent():
     places = grid(6, spacing_m=11.0)
     late = set(sorted(places, key=address)[:14])
