@@ -12,12 +12,14 @@ from icestake.stake.ledger.disk import Disk, peer_of
 from icestake.stake.ports import Reading
 from icestake.stake.radio.neighbours import Neighbours
 
+LATE_START_S = 3600.0  # an empty disk so early in a survey is taken for a late start, as that of a host
 _SLOT = "amnesia until"
 
 
 class Amnesia:
     def __init__(self, neighbours: Neighbours, disk: Disk, wiped_s: float | None) -> None:
         """`wiped_s` is the time if the stake has just booted with an empty disk, and was not just planted."""
+        wiped_s = wiped_s if wiped_s and wiped_s > LATE_START_S else None
         self._neighbours, self._until_s = neighbours, new_disk_until_s(disk, wiped_s, _SLOT)
         self._recalled: set[int] = set()  # the far ends of the links that have a reading from before
 
