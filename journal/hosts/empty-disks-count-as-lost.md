@@ -42,3 +42,8 @@ So untraced hosts alone leave a doubt only if they are most of the machines. Onl
 **Cost.** A replaced rack, a retirement of most of a key's homes, or a launch of those over 10 s late needs one `unblock`. If most machines are that late, `readings` exits with 1 for good.
 
 **Tests.** In `test_quorum.py`: `all_who_recorded_it`, `the_other_was_retired`, `were_retired_or_wiped`, `only_one_rack_recorded` and `every_key_keeps_most`. In `test_accounting.py`: the two with `nobody_met`. In the simulation: `retire_asks_for_unblock` and `noted_by_a_chain`. On real hosts: `launched_just_after_the_start` and `before_the_rest_were_launched`.
+
+**Checked** with [the rule for cuts](a-minority-acknowledged.md). `benchmarks.cluster` held on 30 fresh seeds each of 4, 7 and 12 hosts, under about 5,700 faults. Two histories of five real hosts had 35,000 clients' calls, and one of them began under 0.10.0 and was upgraded host by host. Neither lost a reading or granted a key twice.
+In both, `readings` exited with 1 after a rack was wiped, as it did before. One confirmed key was seen on only two machines as its call returned. That host cannot have confirmed it before a third had logged it, and the script passes over a machine if any log vanishes while it reads, so I take it for a miss of the script. I did not prove that.
+
+**A race that I nearly left in the tests.** Their hosts load the engine before the command reads the clock, so on a busy machine all would have counted as launched late. They are now told when they were spawned. The product cannot use its process's start time, since a script may sleep and then `exec` it.

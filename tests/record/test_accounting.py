@@ -198,6 +198,7 @@ def test_nor_do_backups_that_are_put_back(hosts, tmp_path, how):
         else:
             shutil.rmtree(run)
             shutil.copytree(backup, run, ignore=shutil.ignore_patterns("mirror") if how != "whole" else None)
+            disk_path(run / "disks", f"s{2 * host}").touch()
     if how == "in place":
         hosts.lose(0, "record")
     assert hosts.verdict() == "doubted"

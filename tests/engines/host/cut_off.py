@@ -5,13 +5,13 @@ Noise is drawn by a range's place in its wake, so that rack asks in the opposite
 """
 
 import os
-from functools import partial
 
 from icestake.cli import main
 from icestake.engines import processes
 from icestake.engines.host.transport import packets
 from icestake.engines.host.transport.network import Network
 from tests.engines.host import double
+from tests.engines.host.support import with_stakes
 
 RACK, CUT = (3, 4), "ICESTAKE_TEST_CUT"
 MODULE = "tests.engines.host.cut_off"
@@ -43,5 +43,5 @@ def unseal_if_reached(*sealed):
 
 if __name__ == "__main__":
     Network._post, packets.unseal = post_if_reached, unseal_if_reached
-    processes.run_host = partial(processes.run_host, stake_module=MODULE)
+    processes.run_host = with_stakes(MODULE, processes.run_host)
     main()

@@ -17,9 +17,20 @@ from icestake.errors import UserError
 from icestake.record.reader import Record
 from icestake.storage.holdings import read_holdings
 
+LAUNCHED_AT = "ICESTAKE_TEST_LAUNCHED_AT"
 ROOT = Path(__file__).parents[3]
 PATIENCE_S = 600.0  # only a guard against a hang
 LOOPBACK = str(ip_address("127.1.0.0") + os.getpid())  # so that no other test takes a port before its host binds it
+
+
+def with_stakes(stake_module, run_host):
+    """For a command that loads the engine before it reads the clock, and so on a busy machine would launch late."""
+
+    def run(scenario, out, hosts, index, start_at, speedup, data, _, **options):
+        launched_at = float(os.environ[LAUNCHED_AT])
+        run_host(scenario, out, hosts, index, start_at, speedup, data, launched_at, stake_module, **options)
+
+    return run
 
 
 def line(count):
@@ -33,7 +44,7 @@ class Launched:
     def __init__(self, log, *arguments, module="tests.engines.host.launch"):
         self._log = log
         command = [sys.executable, "-m", module, *map(str, arguments)]
-        environment = os.environ | {"PYTHONPATH": str(ROOT), "OPENBLAS_NUM_THREADS": "1"}
+        environment = os.environ | {"PYTHONPATH": str(ROOT), "OPENBLAS_NUM_THREADS": "1", LAUNCHED_AT: str(time.time())}
         with log.open("ab") as file:
             self.process = subprocess.Popen(command, env=environment, stdout=file, stderr=file, start_new_session=True)
 
