@@ -1,12 +1,10 @@
 """From real stakes to a route on a handheld's map.
 
-Hosts keep to the wall clock, so which frames arrive, and so which cells are holes, differs from run to run. The tests
-ask how much ground is clear, and take the ends of their routes from the map. A handheld rightly goes blank when the
-other host's stakes fall silent for a second, so its map is judged while both hosts run.
+A handheld rightly goes blank when a host stalls, so these hosts go in lockstep. Which cells are holes still differs
+from run to run. The tests ask how much ground is clear, and take the ends of their routes from the map.
 """
 
 import json
-from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
 
 import numpy as np
@@ -22,7 +20,7 @@ from icestake.record.handhelds import read_handhelds
 from icestake.world.builtin import Layout, survey
 from icestake.world.placement import place
 from icestake.world.run_folder import load_run_scenario
-from tests.engines.host.support import Fleet, answer, estimates, eventually, line, total
+from tests.engines.host.support import PATIENCE_S, Fleet, answer, estimates, line
 from tests.field.browser import CHROMIUM, browser
 from tests.field.test_map import route, share_of
 from tests.world.support import write
@@ -30,6 +28,7 @@ from tests.world.support import write
 ROUND_S = 60
 MADE = survey(Layout(48, 8, seed=3), 100_000)
 X, Y = MADE.stakes.xy.mean(axis=0).tolist()
+PATIENT = "--timeout", PATIENCE_S
 
 
 def icestake(*arguments, code=0):
@@ -47,62 +46,29 @@ def saved(tmp_path_factory):
     with ExitStack() as stack:
         hosts = Fleet(stack, folder, path, 2, 120)
         for index in range(2):
-            hosts.start(index, module="icestake")
+            hosts.start(index, module="tests.engines.host.lockstep")
         joined_s = max(answer(hosts.runs[0], stake)["t_s"] for stake in MADE.stakes.ids)
-        answer(hosts.runs[0], MADE.stakes.ids[0], after_s=joined_s + 90 * ROUND_S)
-        shown_s = eventually(lambda: both_maps(hosts, folder / "team.json"))
-        blank = icestake("handheld", hosts.runs[0], "--at", f"{X + 900},{Y}", "--out", folder / "far.json", code=1)
+        answer(hosts.runs[0], MADE.stakes.ids[0], after_s=joined_s + 130 * ROUND_S)
+        icestake("handheld", hosts.runs[1], "--at", f"{X},{Y}", "--out", folder / "team.json", *PATIENT)
+        blank = icestake(
+            "handheld", hosts.runs[0], "--at", f"{X + 900},{Y}", "--out", folder / "far.json", *PATIENT, code=1
+        )
         outside = icestake("handheld", hosts.runs[0], "--at", f"{X + 9000},{Y}", "--out", folder / "no.json", code=2)
         hosts.stop()
     assert "no ground is clear" in blank and "outside the survey" in outside
-    return folder / "team.json", hosts.runs, shown_s
-
-
-def both_maps(hosts, path):
-    """Saves a visitor's, and gives the time of the team's. They may fall short only if a host has really stalled."""
-    runs, before, oldest_s = hosts.runs, stalls(hosts.runs), 0.0
-    firsts = np.unique(place(load_run_scenario(runs[0]), 2), return_index=True)[1]
-    with ThreadPoolExecutor(1) as pool:
-        looking = pool.submit(look, runs, path)
-        while not wait([looking], 0.1).done:
-            for run, first in zip(runs, firsts, strict=True):
-                published_s = answer(run, MADE.stakes.ids[first])["t_s"]
-                oldest_s = max(oldest_s, hosts.now_s() - published_s)
-    visit, row = looking.result()
-    if visit.exit_code == 0 and covers_both_hosts(runs, clear_of(path), shapely.from_wkb(row["clear"])):
-        return row["t_s"]
-    let_pass(runs, 40)  # for the hosts' next reports
-    assert oldest_s > 2 * ROUND_S or stalls(runs) > before, visit.output
-
-
-def look(runs, path):
-    let_pass(runs, 40)
-    visit = CliRunner().invoke(main, ["handheld", str(runs[1]), "--at", f"{X},{Y}", "--out", str(path)])
-    return visit, read_handhelds(runs)["=team 1"][-1]
-
-
-def stalls(runs):
-    return sum(total(run, name) for run in runs for name in ("skipped_rounds", "frames_late"))
-
-
-def let_pass(runs, rounds):
-    stake = MADE.stakes.ids[0]
-    answer(runs[0], stake, after_s=answer(runs[0], stake)["t_s"] + rounds * ROUND_S)
+    return folder / "team.json", hosts.runs
 
 
 def clear_of(path):
     return read_handheld_map(path).ground().clear
 
 
-def covers_both_hosts(runs, *grounds):
+def assert_covers_both_hosts(clear, runs):
     """Cells cost a quarter of each half's ground, along the survey's edge."""
     hosts = place(load_run_scenario(runs[0]), 2)
     halves = [shapely.MultiPoint(MADE.stakes.xy[hosts == index]).convex_hull for index in range(2)]
-    return all(
-        clear.intersection(half).area > 0.4 * half.area and clear.distance(shapely.Point(X, Y)) < 45
-        for clear in grounds
-        for half in halves
-    )
+    assert all(clear.intersection(half).area > 0.4 * half.area for half in halves)
+    assert clear.distance(shapely.Point(X, Y)) < 45
 
 
 def ends_on(path):
@@ -123,13 +89,12 @@ def options(start, end):
 
 def test_a_scenarios_handheld_is_recorded_and_judged_on_several_hosts(saved):
     rows, report = read_handhelds(saved[1])["=team 1"], check_runs(saved[1], central=False)
-    (row,) = (row for row in rows if row["t_s"] == saved[2])
-    assert covers_both_hosts(saved[1], shapely.from_wkb(row["clear"]))
+    assert_covers_both_hosts(shapely.from_wkb(rows[-1]["clear"]), saved[1])
     assert report.handhelds["stake_rounds"] > 500 and "their clear ground held" in report.text()
 
 
 def test_a_visitor_saves_the_ground_of_both_hosts(saved):
-    assert covers_both_hosts(saved[1], clear_of(saved[0]))
+    assert_covers_both_hosts(clear_of(saved[0]), saved[1])
 
 
 def test_a_route_keeps_to_the_saved_ground_until_its_word_runs_out(saved, tmp_path):
