@@ -9,6 +9,7 @@ Starvation alone did not show it: 45 tests of processes passed with six workers 
 
 **What lost.** Making each call up to three times was less strict than before. Each is made once again, with its old 2 s, and [the client](../hosts/busy-hosts.md) no longer misses a reply that came in time.
 
-**Open.** The handheld's test on two hosts keeps to the wall clock, and fails if each gets only a tenth of a core.
+**The handheld's test** on two hosts kept to the wall clock, and a stall of a second rightly blanks a handheld. It came to look again after a stall, which was less strict.
+Its hosts now wait for each other at every step (`tests/engines/host/lockstep.py`), and its first look is judged again. It passed with a host stopped for 4 s in every 19.
 
 **Test:** `test_a_client_of_a_stalled_host_...` in `tests/engines/test_processes.py`.

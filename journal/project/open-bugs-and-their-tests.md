@@ -15,15 +15,13 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K110's rest | a drive that spoils more, under `run` | `test_copies` | |
 | K101's rest | a late refill of all neighbours | `though_its_links_have_got_worse` | |
 | K4 | gaps in ice that shrinks | `between_them_shrinks_as_much` | 1 to 2 m in rough ice |
-| K6's rest | a late `cut` under heavy loss | none | |
-| K8's, K111's rest | the office's lease | `nothing_arrives_from_its_banks` | an overloaded gateway |
+| K6's rest | a late `cut` at 80% loss, or on batteries | none | |
+| K8's, K111's rest | the office's lease far from a gateway | none | |
 | K146's rest | the office closes | `no_map_of_real_stakes`, `goes_by_a_longer_range_again` | |
-| K11 | a handheld and a slow crevasse | `30_cm_wide` | |
+| K11, K12's rest | a slow or slipping crack, on a handheld without the office's bars | none | |
 | K14's rest | a running move on batteries that collide | `are_off_the_map_as_soon` | two or three rounds on mains |
-| new | a wipe just after a gap | none | |
-| K12's rest | a crack that runs past its bar's end | none | |
+| new | a wipe just after a gap, a day later and without the office's bars | none | |
 | K13 | restarts behind an outage | none | |
-| ice-6 | a new stake on clear ground | `as_soon_as_check_asks` | |
 | K16 | a shared offset on thin ground | `mislead_nobody_on_thin_ground` | |
 | K17's rest | a small shared offset is seen late | `seen_before_the_first_map_opens` | one that is never seen |
 | K18 | a district of wrong receivers | `before_the_sound_ones_are_switched_on` | |
@@ -40,10 +38,9 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | new | a falling epoch | `test_lost_disk_and_clock` | |
 | K36, K121 | unnamed surveys, in hand-written or older files | `another_ranging_address` | |
 | K27's rest | false crevasses at brinks, at surges' edges and behind groups at the edge | none | |
-| K24 | no `lost` | `vanishes_from_a_crowd` | five together |
+| K24 | no `lost` for five that vanish together | none | |
 | K124 | a host without its folder | `a_replacement_repeats_no_row` | |
 | K127's rest | a mistyped position on the ice | none | |
-| new | a field log's clear ground | `a_field_logs_last_row` | |
 | X11 | late acknowledgements | `at_70_percent_loss_submissions` | |
 | K33, K133 | no secret, or a stolen one | `without_a_secret_is_refused`, `though_its_only_beacon_lies` | receipts on air |
 | K35, K136 | nothing is encrypted | `a_listener_cannot_read` | unauthenticated ranging |
@@ -70,7 +67,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K55 | false `moved` | `peers_are_moved_while_running` | |
 | K56 | few receivers | `no_more_doubt_than_many`, `on_one_link_still_counts`, `when_ranges_end`, `the_real_mesh` | |
 | K57 | two wrong receivers | `two_receivers_of_eight` | |
-| K58 | heavy loss closes ground | `keeps_its_place_at_90_percent_loss`, `heavy_loss_does_not_pass` | a storm's district |
+| K58 | heavy loss closes ground | `keeps_its_place_at_90_percent_loss` | a storm's district |
 | K61 | shear and surges | `after_their_ice_slipped`, `a_frozen_receiver_is_named`, `dies_before_a_surge` | hourly rounds, whose case passes since a redraw |
 | K59, K145 | slow reopening | `with_a_tight_net` | a change of settings, whose case passes since a redraw |
 | K60 | radios that come right | `wrong_from_the_start_and_came_right`, `the_ground_opens_again` | |

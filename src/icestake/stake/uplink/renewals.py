@@ -17,7 +17,7 @@ from icestake.stake.ports import Ellipse, Estimate, reach_m
 from icestake.stake.radio.wire import Fields
 from icestake.stake.uplink.parcels import DEBUTS, RENEWALS, SERIALS, Report
 
-# journal/office/the-offices-lease.md has the arithmetic behind these.
+# journal/office/the-offices-lease.md and a-lease-by-hops.md have the arithmetic behind these.
 TRIP_ROUNDS = 60  # in which a parcel should reach the office
 _PERIOD_S, _LEAST_PERIOD_ROUNDS = 1800.0, 4
 _SHORTEST_LEASE_S = 3600.0
