@@ -9,6 +9,8 @@ No stake can see either. [The floor under regions](../localization/errors-that-n
 
 - A part counts from ten stakes. On a grid with six neighbours, any one stake and any small corner has under eight links.
 - A piece with under two receivers, or under ten stakes, is not judged. The first can turn freely and opens nothing, and the second is a trial on a bench.
+- A receiver on few links passes if another is within four hops. My first rule had no such exception, and refused a plain grid of 45 m with receivers at its corners.
+  I gave an outlying receiver on two or three links ranges that were 3 or 6 m too long, in 30 surveys. All stayed fully covered, both the 20 with another receiver 200 m away and the 10 with one 460 m away. So the rule for lone receivers rests on earlier reports, which I did not reproduce.
 - `run` takes such layouts, so that they can be studied.
 
 | how to find the parts | |
@@ -30,6 +32,8 @@ I planned the Gorner's and the Aletsch's outlines, scaled to these spacings:
 | 300 and 1,500 | 60 to 75 m | 1 to 25, in 8 plans |
 | 300 | 85 m | 8 in one plan; the other was refused as too widely spaced |
 | 20,000 | 64 m | 7, for 4 parts |
+
+On a square with stakes 80 to 90 m apart, 4 of 18 plans were refused.
 
 **What is left.** Under ten stakes can still hang on few links. Crews can plant away from the waypoints, and links can fail.
 

@@ -13,7 +13,6 @@ from tests.stake.net import CORNERS, grid
 from tests.world import support
 
 DISTRICT = {f"far {name}": place + 210 for name, place in grid().items()}
-INNER = ("1,1", "1,2", "2,1", "2,2")
 
 
 def provision(path):
@@ -31,10 +30,13 @@ def test_a_district_on_few_links_is_refused_until_it_has_a_receiver(tmp_path):
     assert provision(survey(tmp_path, grid() | DISTRICT, (*CORNERS, "far 2,2"))).exit_code == 0
 
 
-def test_a_receiver_on_under_four_links_is_refused(tmp_path):
-    result = provision(survey(tmp_path, grid() | {"bank": 200 + 60j}, (*INNER, "bank")))
-    assert result.exit_code == 2 and "'s16' has only 2 of the 4 links" in result.output
-    assert provision(survey(tmp_path, grid() | {"bank": 160 + 60j}, (*INNER, "bank"))).exit_code == 0
+@pytest.mark.parametrize(
+    ("bank", "other", "is_refused"), [(450 + 60j, "0,1", True), (410 + 60j, "0,1", False), (450 + 60j, "6,1", False)]
+)
+def test_a_receiver_on_under_four_links_is_refused_unless_another_is_near(tmp_path, bank, other, is_refused):
+    strip = {name: place for name, place in grid(10).items() if place.imag < 150}
+    result = provision(survey(tmp_path, strip | {"bank": bank}, ("1,1", "1,2", other, "bank")))
+    assert result.exit_code == 2 * is_refused and ("of the 4 links" in result.output) == is_refused
 
 
 @pytest.mark.parametrize("joint", [0, 1, JOINT_LINKS - 1, JOINT_LINKS])
@@ -59,7 +61,8 @@ def test_a_plan_with_more_basins_than_receivers_thickens_its_joints(tmp_path, se
     assert provision(plan.write(tmp_path / "plan")).exit_code == 0
 
 
-def test_a_plan_whose_stakes_are_too_far_apart_for_any_such_layout_is_refused(tmp_path):
+def test_a_plan_whose_joints_could_not_be_thickened_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setattr("icestake.field.plan.planner.strengthened", lambda places, *_: places)
     outline = save(tmp_path / "ice.gpkg", shapely.box(EAST, NORTH, EAST + 4000, NORTH + 30))
     with pytest.raises(icestake.UserError, match="spacing is too wide"):
-        icestake.plan(outline, stakes=80, gps=40, range_m=105)
+        icestake.plan(outline, stakes=80, gps=3, range_m=130)

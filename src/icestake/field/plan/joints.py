@@ -7,7 +7,8 @@ from typing import NamedTuple
 
 import numpy as np
 import shapely
-from scipy.sparse import coo_array, diags_array
+from scipy.sparse import coo_array, csr_array, diags_array
+from scipy.sparse.csgraph import dijkstra
 from scipy.spatial import cKDTree
 
 from icestake.errors import UserError
@@ -17,6 +18,7 @@ from icestake.world.tables import Stakes
 
 JOINT_LINKS = 8  # see journal/planning/weak-joints-are-refused.md
 DISTRICT_STAKES = 10  # on a grid, fewer stakes than this in a corner have under `JOINT_LINKS` too
+CHECKED_HOPS = 4  # a receiver this near to another cannot move its district alone, however few its links
 _TRIED_PLACES = 64
 _MOST_PASSES = 200
 
@@ -36,9 +38,13 @@ def refuse_weak_joints(stakes: Stakes, range_m: float, source: object) -> None:
     links, has_gps = links_of(np.column_stack([stakes.xy, stakes.z])[rows], range_m), stakes.gps[rows]
     counts = np.bincount(links.ravel(), minlength=len(rows))
     for row in np.flatnonzero(has_gps & (counts < RECEIVER_LINKS) & _is_placeable(links, has_gps)):
+        is_near = np.isfinite(dijkstra(_graph(links, len(rows)), indices=row, limit=CHECKED_HOPS))
+        if has_gps[is_near].sum() > 1:
+            continue
         raise UserError(
             f"{source}: the GPS stake {stakes.ids[rows[row]]!r} has only {counts[row]} of the {RECEIVER_LINKS} links "
-            "that it takes to show a blocked path. Move its receiver, set the stakes closer, or use a longer range"
+            "that it takes to show a blocked path, and no other is near enough to check it. Move its receiver, set the "
+            "stakes closer, or use a longer range"
         )
     for part in weak_parts(links, has_gps):
         raise UserError(
@@ -56,8 +62,7 @@ def weak_parts(links: np.ndarray, has_gps: np.ndarray) -> list[Part]:
     count, free = len(has_gps), np.flatnonzero(~has_gps & _is_placeable(links, has_gps))
     if len(free) < DISTRICT_STAKES:
         return []
-    one_way = coo_array((np.ones(len(links)), links.T), (count, count))
-    graph = (one_way + one_way.T).tocsr()
+    graph = _graph(links, count)
     grounded = (diags_array(graph.sum(axis=1)) - graph).tocsr()[free][:, free]
     order = free[np.argsort(-factorise(grounded).solve(np.ones(len(free))), kind="stable")].tolist()
     starts, peers = graph.indptr.tolist(), graph.indices.tolist()
@@ -78,6 +83,11 @@ def weak_parts(links: np.ndarray, has_gps: np.ndarray) -> list[Part]:
             is_inside = np.isin(links, rows)
             found.append(Part(np.array(rows), links[is_inside[:, 0] != is_inside[:, 1]]))
     return found
+
+
+def _graph(links: np.ndarray, count: int) -> csr_array:
+    one_way = coo_array((np.ones(len(links)), links.T.astype(np.int32)), (count, count))
+    return (one_way + one_way.T).tocsr()
 
 
 def _is_placeable(links: np.ndarray, has_gps: np.ndarray) -> np.ndarray:
