@@ -85,6 +85,7 @@ STUDIES = {
             "GPS pulls, and kriging": _blend("kriging", pull=1.0),
         },
     ),
+    "dating": Study("7fc9748d", 2.0, 45, {"wait for the proof": UNCHANGED, "use undated": Variant("undated", {})}),
     "particles": Study(
         "6cca981",
         1.0,

@@ -33,3 +33,5 @@ With no evidence the age is by definition the time since boot, and it need only 
 Their clocks boot 462 s before their crash, so this is not strictly the impossible case. They miss the step because the logbook's last entry can be 20 rounds old.
 With an entry in every wake that seed keeps `widening`, and its 81 stakes make 14,512 commits where they made 4,778. A step of 2,094 s in a downtime of 2,200 s breaks it as before.
 [A note without a sync](the-last-wake-is-noted.md) has since done the same.
+
+**Later:** [a restart allows for a year](the-age-allows-for-any-downtime.md).

@@ -22,3 +22,5 @@ stake's own clock dates them. So ⌊3600/T⌋ F(T) must fit the budget. For the 
 Guarding against a single such wipe is no bargain either: the 49 minutes before it must leave those 3,570 bytes, which lowers the steady rate of every survey by a fifth for good.
 
 **Tests**, expected to fail: the last two of `tests/stake/test_clock.py`.
+
+**Later:** [the word of planting](../radio/the-head-start-rests-on-the-word-of-planting.md) mends the budget, and keeps the head start.

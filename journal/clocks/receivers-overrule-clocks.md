@@ -40,3 +40,5 @@ A receiver that agrees now makes its stake's time proven, which every frame show
 **Cost.** Where no receiver is heard after a restart of all, there are no readings or submissions for 40 rounds.
 
 **Left.** Word that takes longer, receivers that give no date, errors under five minutes, and a clock that is set back by about its downtime.
+
+**Later:** [the wait has no end, and holds at a first boot too](no-reading-before-the-time-is-proved.md).

@@ -13,3 +13,5 @@ At first handhelds did so too. A tester saw that one would then widen its saved 
 **Cost.** A stake that really was off at the change starts on the old settings, and again once it hears a neighbour.
 
 **Test:** `test_a_stake_that_boots_with_its_clock_far_ahead_takes_no_notice_early` in `tests/fleet/test_settings.py`.
+
+**Later:** [a proven time replaces the four hours](unsafe-files-are-refused.md).

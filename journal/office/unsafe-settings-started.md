@@ -13,3 +13,5 @@ that followed 0.9.0's manual. Nor can such a file be given the new keys first, s
 **Still open.** All four rows, for hand-written files and fleets of earlier releases, which only warn. A new hand-written stake has the inputs of a planted one that was wiped.
 
 **Tests:** `tests/engines/device/test_vetting.py`, with the expected failure `without_a_secret_is_refused`, and `test_a_radio_that_does_not_count_its_answers_gives_none_until_it_does`.
+
+**Later:** [no file is exempt](unsafe-files-are-refused.md).

@@ -33,23 +33,18 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | new | sound ground closes in an outage of GPS | `though_an_outage_of_gps_goes_on` | |
 | new | a narrow gap closes stakes | `carries_receivers_along` | |
 | K23 | late `moved` | `on_few_links_is_named` | |
-| K25's, K118's rest | misdated readings | none | |
 | P94 | an age that errs old | `not_much_too_old` | |
 | new | a falling epoch | `test_lost_disk_and_clock` | |
-| K36, K121 | unnamed surveys, in hand-written or older files | `another_ranging_address` | |
 | K27's rest | false crevasses at brinks, at surges' edges and behind groups at the edge | none | |
 | K24 | no `lost` for five that vanish together | none | |
 | K124 | a host without its folder | `a_replacement_repeats_no_row` | |
 | K127's rest | a mistyped position on the ice | none | |
 | X11 | late acknowledgements | `at_70_percent_loss_submissions` | |
-| K33, K133 | no secret, or a stolen one | `without_a_secret_is_refused`, `though_its_only_beacon_lies` | receipts on air |
+| K33, K133 | a stolen secret | `though_its_only_beacon_lies` | |
 | K35, K136 | nothing is encrypted | `a_listener_cannot_read` | unauthenticated ranging |
 | K29 | a season's storm | none | |
 | K129's rest | a log's three copies only grow | `a_collection_frees_room` | |
 | K130's rest | an I/O error as disks are copied | none | |
-| K43's, K137's rest | a second head start, in a run | `very_early_and_late_in_the_first_hour` | |
-| ice-8 | both copies of a notice are lost | `loses_every_copy_of_its_notice` | |
-| K44, K138 | a radio without `ANSWERED`, with a hand-written or older file | none | |
 | K37, K39, K40, K41 | `recovery` | `test_recovery_misses`, `of_instruments_too`, `with_live_altimeters_such_ground` | a flat battery, whose cases pass since a redraw |
 | K38, K141 | `recovery` at full size | none | |
 | K46 | a field of crevasses | `a_field_of_crevasses_is_found` | |

@@ -18,3 +18,5 @@ Of 20 runs with a wipe and a reset in rounds 4 to 90, all ten that hit a quarter
 Those stakes spend before any receiver's word arrives, or are off by too little to be corrected. Earning the head start from that word would be exact, but would delay every first map. It was not built.
 
 **Tests:** `test_the_budget_outlasts_the_loss_of_both_disk_and_clock`, and the expected failure `very_early_and_late_in_the_first_hour`.
+
+**Later:** [the head start rests on the word of planting](the-head-start-rests-on-the-word-of-planting.md), which replaces all of this.
