@@ -105,6 +105,12 @@ def test_a_move_beside_a_crevasse_adds_nothing_to_its_width_and_gives_it_no_rate
         assert not [*replanting.faults_of(scenario, t_s, listed_at(t_s))]
 
 
+@pytest.mark.parametrize(("move", "seed", "day"), [("both banks", 109, 16.5), ("a few", 103, 21), ("a row", 106, 21)])
+def test_a_move_that_only_the_newest_readings_or_a_few_links_show_adds_nothing_either(tmp_path, move, seed, day):
+    scenario = load_scenario(replanting.draw(seed, move).write(tmp_path))
+    assert not [*replanting.faults_of(scenario, day * DAY_S, replanting.staged_lists(scenario)(day * DAY_S))]
+
+
 def test_a_width_says_how_long_it_went_unmeasured_and_has_no_rate_until_the_new_holes_give_one():
     by_m = np.outer(np.digitize(XY[:, 0], (202, 247, 292)) % 3, (1, 0))
     by_m = np.where(by_m == 1, -8, 4 * by_m)  # the row on each bank is set back

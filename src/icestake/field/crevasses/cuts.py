@@ -1,15 +1,19 @@
 """Tells the steps that may not be the ice's from those that are. Their ground is barred either way."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 
+from icestake.field.crevasses.opening_rate import Banks
 from icestake.field.crevasses.sudden import blocks, events, is_block
 from icestake.field.links.histories import Histories
 from icestake.field.links.holes import Cuts, find_holes
 from icestake.field.links.leaps import find_leaps
 from icestake.field.links.rates import Ranging
 from icestake.field.links.steps import WIDE_M, Steps
+
+_CRUSHED = 0.2  # of the steps. A gap that shuts may shorten fewer, where a stake is taken to be on the wrong bank
 
 
 class Sorted(NamedTuple):
@@ -34,6 +38,17 @@ def find_cuts(ranging: Ranging, t_s: float, xy: np.ndarray, range_m: float) -> S
     rims = (rim(each, ranging.links) for each in (*moved, *missed))
     cuts = _round_means(Cuts.joined(holes, scattered, *rims), ranging.links)
     return Sorted(cuts, moved, uncut(steps, cuts))
+
+
+def crushing(changes: Sequence[Steps], banks: Banks, links: Histories) -> list[Cuts]:
+    """Round those sudden changes that shortened links within either bank. This crevasse did not do that."""
+    found = []
+    for steps in changes:
+        steps = steps.take(banks.holds(links.a[steps.link], links.b[steps.link]))
+        is_crushed = (steps.after_m < steps.before_m) & ~banks.crossed_by(links.a[steps.link], links.b[steps.link])
+        if len(steps.link) > 1 and is_crushed.mean() >= _CRUSHED:
+            found.append(_round_means(rim(steps, links), links))
+    return found
 
 
 def rim(block: Steps, links: Histories) -> Cuts:

@@ -16,17 +16,19 @@ import shapely
 from tqdm import tqdm
 
 from icestake.field.cores import on_cores
-from icestake.field.crevasses.cuts import find_cuts, overshoots
+from icestake.field.crevasses.cuts import crushing, find_cuts, overshoots
 from icestake.field.crevasses.detect import MIN_RATE_M_PER_DAY, Sighting, find_crevasses
 from icestake.field.crevasses.drift import Drift, last_flow
 from icestake.field.crevasses.entries import Entry, are_unsure, carried_shape, is_same, joined
 from icestake.field.crevasses.opening import Gauge, Interval, Jump
 from icestake.field.crevasses.parts import Stands, in_parts
 from icestake.field.crevasses.searches import SEARCH_EVERY_S, Published, Search, search_times, searches_up_to, sight
+from icestake.field.crevasses.sudden import events
 from icestake.field.kept import MOST_FILES, NOTHING_KEPT
 from icestake.field.links.histories import Histories
 from icestake.field.links.holes import Cuts
 from icestake.field.links.rates import Ranging, link_rates, tame
+from icestake.field.links.steps import Steps
 from icestake.field.past import Past
 from icestake.field.places import fill_places
 from icestake.stake.ports import DAY_S, DataSheet
@@ -342,7 +344,9 @@ class Inventory:
             return _Listing([], xy, [])
         ranging = self._ranging_at(t_s)
         places = {search.t_s: search.xy for search in stock.searches}
-        cuts = Cuts.joined(find_cuts(ranging, t_s, known_xy, self._range_m).cuts, overshoots(ranging))
+        cuts, _, steps = find_cuts(ranging, t_s, known_xy, self._range_m)
+        cuts = Cuts.joined(cuts, overshoots(ranging))
+        left = [each for each, _ in events(ranging._replace(steps=steps), t_s, known_xy, self._range_m, slack_s=1.0)]
         entries = [each.in_hindsight(cuts) for each in stock.entries]
 
         def describe(entry: Entry) -> _Measures:
@@ -350,7 +354,7 @@ class Inventory:
             own = [each for each in entry.sightings if not (is_sure and each.is_suspected)]
             others = [other.sightings[0] for other in entries if other is not entry]
             others = [each for each in others if not (is_sure and each.is_suspected)]
-            gauges = [_gauge(sighting, others, ranging, cuts, places, entry.jumps) for sighting in own]
+            gauges = [_gauge(sighting, others, ranging, cuts, left, places, entry.jumps) for sighting in own]
             measured = [(gauge.total_m(t_s), gauge.rate_m_per_day(t_s) or gauge.any_rate) for gauge in gauges]
             widest = int(np.argmax([measured[0][0].value, *(total.low for total, _ in measured[1:])]))
             (opening_m, m_per_day), gauge = measured[widest], gauges[widest]
@@ -377,6 +381,7 @@ def _gauge(
     others: list[Sighting],
     ranging: Ranging,
     cuts: Cuts,
+    changes: list[Steps],
     places: Mapping[float, np.ndarray],
     jumps: list[Jump],
 ) -> Gauge:
@@ -392,6 +397,7 @@ def _gauge(
     then[sighting.banks.stakes] = sighting.banks.xy
     beside = [other for other in others if np.isin(other.banks.stakes, sighting.banks.stakes).any()]
     lines = [carried_shape(other.line, other._replace(drift=None), then) for other in beside]
+    cuts = Cuts.joined(cuts, *crushing(changes, sighting.banks, ranging.links))
     parts = in_parts(sighting.banks, sighting.stands or Stands.of(sighting.banks), ranging.links, cuts)
     return Gauge(parts, lines, ranging, times_s[-1], places_at, jumps, strength=sighting.strength)
 

@@ -7,13 +7,14 @@ from icestake.field.links.histories import Histories
 Span = tuple[float, float]
 
 _USUAL = 0.25  # the share of a move's links that may have stopped before it begins, or go on only after it has ended
+_FEW = 1 / 3  # of the links that held. Beside more that changed, some changed by too little to show
 
 
 def moves_across(parts: Histories, link: np.ndarray, is_across: np.ndarray, visit_s: float) -> list[Span]:
     """From the last readings before each move to the first after it, or to infinity. The oldest is first.
 
     Each of the `parts` is a stretch of its `link`'s history in one pair of holes. Those that end within `visit_s` of
-    each other end by one move. A move that leaves half of the links across as they were is no break in the measure.
+    each other end by one move. One that changes only a few of the links across is no break in the measure.
     """
     sizes = np.diff(parts.offsets)
     rows = np.flatnonzero(is_across & (sizes > 1))
@@ -24,7 +25,7 @@ def moves_across(parts: Histories, link: np.ndarray, is_across: np.ndarray, visi
     for own in np.split(ends, np.flatnonzero(np.diff(last_s[ends]) > visit_s) + 1) if len(ends) else ():
         from_s = float(np.quantile(last_s[own], _USUAL, method="lower"))
         kept = (first_s < from_s) & (last_s > last_s[own].max())
-        if len(np.unique(link[rows[own]])) > kept.sum():
+        if len(np.unique(link[rows[own]])) > _FEW * kept.sum():
             later = np.flatnonzero((first_s > from_s) & (last_s > last_s[own].max()))
             later_s = np.sort(first_s[later])[: len(np.unique(link[rows[own]]))]
             is_resumed = len(later_s) >= _USUAL * len(own)

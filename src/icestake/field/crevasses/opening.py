@@ -213,18 +213,18 @@ class Gauge:
     @cached_property
     def _is_current(self) -> np.ndarray:
         """A mask of the readings since the last move, between holes that are still in use. No other gives a rate."""
-        links, since_s = self._links, max((from_s for from_s, _ in self._moves), default=-np.inf)
+        links, since_s = self._links, max((to_s for _, to_s in self._moves), default=-np.inf)
         lately_s = np.full(len(links), self.last_s - self._near_s)
         is_left = links.last_by(np.arange(len(links)), lately_s) == links.offsets[1:] - 1
         is_left |= np.diff(self._parts.link, append=-1) == 0
-        return ~is_left[self._owner] & (links.t_s > since_s)
+        return ~is_left[self._owner] & (links.t_s >= since_s)
 
     @cached_property
     def _last_rate(self) -> Interval | None:
         """The mean over ten days, unless the pace has changed in them, or the last three do not show it moving."""
         spans_s = max(_RATE_S, self._near_s), self._near_s
         long, short = (self._rate_of(self._lines(self.last_s, span_s, self._is_current)) for span_s in spans_s)
-        if not long or not short or (self._moves and np.isinf(self._moves[-1][1])):
+        if not long or not short:
             return None
         long = self._new_pace() or long
         mean, lately = self._interval(long), self._interval(short)
@@ -270,9 +270,9 @@ class Gauge:
 
     def _change(self, from_s: float, to_s: float) -> Gape:
         """Within one leg. It is taken in halves, if shear has meanwhile replaced the links across it."""
-        links = self._links
-        is_own = np.bincount(self._owner, (from_s <= links.t_s) & (links.t_s <= to_s), len(links)) > 0
-        is_own = is_own[self._owner] | (not self._moves)
+        before_s = max((end_s for _, end_s in self._moves if end_s <= from_s), default=-np.inf)
+        after_s = min((start_s for start_s, _ in self._moves if start_s >= to_s), default=np.inf)
+        is_own = (before_s <= self._links.t_s) & (self._links.t_s <= after_s)
         first, last = self._levels(from_s, is_own), self._levels(to_s, is_own)
         at_first, at_last = self._crossing(first), self._crossing(last)
         both, is_long = (at_first & at_last).sum(), to_s - from_s > self._near_s

@@ -22,6 +22,7 @@ from icestake.field.links.link_fit import (
 from icestake.field.links.steps import WIDE_M, Steps, find_steps
 from icestake.record.estimates import Estimates
 from icestake.stake.ports import DAY_S, DataSheet
+from icestake.stake.uplink.departures import SHEAR
 
 SUDDEN_DAYS = 2.0
 _WILD_SIGMAS = 5.0
@@ -81,7 +82,7 @@ def tame(links: Histories, sheet: DataSheet) -> Ranging:
         lambda own: mark_sound(links.bounds(own), links.t_s, links.range_m, slack_m, speed_m_per_s, sound), len(links)
     )
     longest_m = _LONGEST * sheet.radio.range_m
-    sound[find_steps(links, slack_m, speed_m_per_s, longest_m).in_company(links).readings] = True
+    sound[find_steps(links, slack_m, SHEAR * speed_m_per_s, longest_m).in_company(links).readings] = True
     sound[_lone(links, sound, longest_m)] = True
     steps = find_steps(links, max(WIDE_M, slack_m), speed_m_per_s, longest_m)
     return Ranging(links.without(~sound), sigma_m, speed_m_per_s * DAY_S, steps)
