@@ -61,7 +61,7 @@ The same commit with overhearing switched off, and on. Four runs shared four cor
 - **Disks are bounded,** at 8,192 quiet copies. With rounds of a minute a stake held 730 rows after four days, where 0.10.0 held 85. With rounds of half an hour, whose larger limit allows more readings, an uncollected month reached the bound: 9,785 rows a stake against 2,787, and 612 MiB against 495 for 50 stakes.
   At first, dropping any copy of a link in earshot raised the alarm, which that calm month would have done. Now only a copy of a silent or wiped stake's reading does.
 - **Checking stays cheap.** A made-up record of 20,000 stakes with 360,000 readings and four rounds took `check` 4.9 s and 542 MiB with two copies each, and 8.6 s and 719 MiB with nine. Gathering them for `readings` took 3.1 s and 6.8 s, and 798 and 1,823 MiB. `frostmark` itself was not run.
-- **Collections do not grow much.** A part of `collected/` keeps a third stake's row only if it has no other row of that reading.
+- **Collections have as many more rows as disks do.** I tried keeping a third stake's row only if its part had no other row of that reading. But each worker of a sim writes its own part, so the record then depended on the number of workers, and the tests of `--resume` failed.
 
 **The ledger did not get smaller.** It lost the early keeper, the asking of silent partners and the excuse in `readings`, and grew by about 190 lines in all. The keeper after 22 hours stays, because with two or three stakes only answers make a copy sure, and only a keeper refills.
 Its release stays too, or a long storm would leave keepers full until the next collection.

@@ -9,12 +9,11 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from icestake.errors import noted_in
 from icestake.files import listed, make_folder
 from icestake.storage import parquet
-from icestake.storage.holdings import HELD, not_in
+from icestake.storage.holdings import HELD
 from icestake.storage.reading_ids import as_recorded
 
 FOLDER, OFFICE = "collected", "office"
@@ -25,25 +24,13 @@ _SAME = ["stake", "reading", "a", "b", "range_m"]
 
 def save_collected(run: Path, writer: str, t_s: float, held: pa.Table) -> Path | None:
     """Adds a part, and returns it once it is synced. Only then may the stakes be told."""
-    if not len(held := _without_needless_copies(held)):
+    if not len(held):
         return None
     make_folder(run / FOLDER)
     path = run / FOLDER / f"{t_s:012.0f}-{writer}-{secrets.token_hex(5)}.parquet"
     with parquet.writing(path, _PART) as file:
         file.write_table(held.append_column(_PART.field(-1), pa.repeat(float(t_s), len(held))))
     return path
-
-
-def _without_needless_copies(held: pa.Table) -> pa.Table:
-    """A dozen stakes overhear each reading. One of their rows is enough, and none if an end has handed it over too."""
-    is_end = (pc.field("stake") == pc.field("a")) | (pc.field("stake") == pc.field("b"))
-    ends = held.filter(is_end)
-    return pa.concat_tables([ends, _firsts(not_in(held.filter(~is_end), ends), _SAME[1:])])
-
-
-def _firsts(rows: pa.Table, key: list[str]) -> pa.Table:
-    firsts = rows.append_column("row", pa.array(np.arange(len(rows)))).group_by(key).aggregate([("row", "min")])
-    return rows.take(np.sort(firsts["row_min"].to_numpy()))
 
 
 def collected_parts(runs: Sequence[Path], problems: list[str] | None = None) -> Iterator[pa.Table]:
@@ -62,6 +49,6 @@ def read_collected(runs: Sequence[Path], problems: list[str] | None = None) -> p
     A damaged part is refused, or else named in `problems`.
     """
     rows = pa.concat_tables([HELD.empty_table(), *collected_parts(runs, problems)])
-    return _firsts(as_recorded(rows, rows), _SAME).sort_by(
-        [(name, "ascending") for name in ("stake", "t_s", "reading")]
-    )
+    rows = as_recorded(rows, rows)
+    firsts = rows.append_column("row", pa.array(np.arange(len(rows)))).group_by(_SAME).aggregate([("row", "min")])
+    return rows.take(firsts["row_min"]).sort_by([(name, "ascending") for name in ("stake", "t_s", "reading")])

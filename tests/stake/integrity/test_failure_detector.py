@@ -20,7 +20,7 @@ from icestake.stake.radio.outbox import Outbox
 from icestake.storage.memory import MemoryDisk
 from icestake.world.builtin import Layout, survey
 from icestake.world.scenario import load_scenario
-from tests.stake.net import MODEL, Net, grid, opened, sealed, shared
+from tests.stake.net import MODEL, Net, grid, opened, sealed
 
 ROUND_S = 60
 
@@ -117,7 +117,7 @@ def test_a_vanished_stake_is_missed_by_neighbours_whose_disks_keep_only_readings
 
 def restored(net, rounds):
     """The alarms so long after every disk is lost, and its readings come back from a backup."""
-    backups = {name: [r for peer in net.places for r in shared(net.disks[name], address(peer))] for name in net.places}
+    backups = {name: [each for each in net.disks[name] if address(name) in each[:2]] for name in net.places}
     for name in net.places:
         net.boot(name, wiped=True)
     net.run(1)

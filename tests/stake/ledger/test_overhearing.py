@@ -15,8 +15,6 @@ from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.ledger.overhearing import FOLLOWED
 from icestake.stake.ledger.records import Cargo, Reply
 from icestake.stake.ports import Reading, address
-from icestake.storage.collected import read_collected, save_collected
-from icestake.storage.holdings import held_table
 from icestake.storage.memory import MemoryDisk
 from tests.stake import net as bench
 from tests.stake.ledger.net import ROUND_S, Net
@@ -136,14 +134,6 @@ def test_a_crew_gets_each_overheard_copy_once_which_frees_it_and_no_gateway_does
         assert sorted(node.ledger.uncollected(overheard=False)[0]) == sorted(node.held())
     collect(*net.nodes)
     assert not any(node.overheard() or node.ledger.uncollected()[0] for node in net.nodes)
-
-
-def test_a_collection_saves_one_bystanders_copy_of_a_reading_and_none_beside_an_ends(tmp_path):
-    at_end, lone = Reading(A, B, 20.0, 45.0), Reading(A, B, 30.0, 45.0)
-    held = [("x", [at_end, lone]), ("a", [at_end]), ("y", [at_end, lone]), ("b", [at_end])]
-    save_collected(tmp_path, "crew", 60.0, held_table(held, {A: "a", B: "b"}))
-    rows = read_collected([tmp_path]).to_pylist()
-    assert [(row["stake"], row["t_s"]) for row in rows] == [("a", 20), ("b", 20), ("x", 30)]
 
 
 def test_word_that_the_office_has_a_reading_frees_only_an_overheard_copy():

@@ -19,7 +19,8 @@ SMALL_FRAMES = replace(SHEET, radio=replace(SHEET.radio, max_frame_bytes=64))
 
 
 def held(net: Net, name: str) -> set:
-    return set(net.disks[name])
+    """Of its own links."""
+    return {each for each in net.disks[name] if address(name) in each[:2]}
 
 
 @pytest.mark.parametrize("rounds", [60, 75])

@@ -54,9 +54,10 @@ def test_a_burst_of_rows_is_not_replayed_as_new_once_the_log_thins(tmp_path):
 
 
 def assert_one_row_a_link(net):
-    assert {len(disk.log(peer)) for disk in net.disks.values() for peer in disk.peers()} == {1}
-    held = Counter(reading for disk in net.disks.values() for reading in disk)
-    assert set(held.values()) == {2}
+    logs = (disk.log(peer) for disk in net.disks.values() for peer in disk.peers() if peer != disk.owner)
+    assert set(map(len, logs)) == {1}
+    held = Counter(reading for disk in net.disks.values() for reading in disk if disk.owner in reading[:2])
+    assert set(held.values()) == {2} and all(reading in held for disk in net.disks.values() for reading in disk)
     return held.keys()
 
 
