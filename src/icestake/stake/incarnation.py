@@ -437,7 +437,7 @@ class Incarnation:
 
     def restore(self, readings: Sequence[Reading]) -> bool:
         if is_synced := self.ledger.restore(readings):
-            self._look_for_hazards(readings)
+            self._look_for_hazards([each for each in readings if self._address in each[:2]])
         return is_synced
 
     def _use(self, readings: list[Reading]) -> None:

@@ -4,6 +4,7 @@ import pytest
 import shapely
 
 from icestake.field.survey import Survey
+from icestake.stake.clock.timekeeper import Timekeeper
 from tests.stake.hazard_map.test_cracks import BANKS, HOUR_S, LINE, Glacier, crash, move
 
 
@@ -19,8 +20,9 @@ def test_a_new_handheld_bars_a_gap_whose_district_was_wiped_while_all_other_stak
 
 
 @pytest.mark.usefixtures("vouching_after_wipes")
-def test_a_bar_that_stakes_without_places_drew_outlives_their_disks(tmp_path):
-    """No receiver has a fix until the wipe."""
+def test_a_bar_that_stakes_without_places_drew_outlives_their_disks(tmp_path, monkeypatch):
+    """No receiver has a fix until the wipe. Their time is taken as proven, or stakes would take no readings."""
+    monkeypatch.setattr(Timekeeper, "may_date", True)
     faults = [
         {"kind": "gps_outage", "start_s": 0, "duration_s": 2.5 * HOUR_S, "select": {"all": True}},
         move([3, 0], hour=1),
@@ -39,7 +41,6 @@ def test_a_restart_of_all_does_not_spread_a_dead_stakes_bar(tmp_path):
     assert not after.intersects(shapely.Point(200, 87).buffer(20))
 
 
-@pytest.mark.usefixtures("vouching_after_wipes")
 def test_a_running_handheld_keeps_a_gap_whose_banks_are_wiped_before_they_have_places_again(tmp_path):
     glacier = Glacier(tmp_path, 3.5, [move([5, 0], hour=1.5), crash(1.75, "empty", BANKS)], seed=3, columns=7)
     assert not any(clear.intersection(LINE).length for clear in glacier.clear(1.75))
