@@ -445,7 +445,7 @@ class Mapper:
                 body += around.reports(edition, place, now_s, most)
             if self._recants:
                 self._recants -= self._sender.send(RECANT, edition, body)
-            elif vouches or around.has_voucher(edition):  # or nobody here will draw anything
+            elif vouches or around.has_voucher(edition) or self._cracks.has_open_link:  # or nobody has a use for it
                 self._sender.send(WORD, edition, body)
         if step == DRAW:
             self._lookout.note_drawing(self._sender.worded == edition)
