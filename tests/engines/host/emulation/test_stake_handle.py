@@ -6,6 +6,7 @@ import pytest
 
 from icestake.engines.host.emulation import emulator_process, stake_handle
 from icestake.engines.host.emulation.stake_handle import StakeHandle
+from icestake.engines.host.replication.spent import Spent
 from icestake.engines.host.share import Share
 from icestake.errors import CollectFirstError, OpenOutcomeError
 from tests.world.support import make
@@ -42,7 +43,7 @@ def test_only_one_boot_on_one_life_of_a_host_is_told_of_a_planting(tmp_path, mon
     nursery = Mock(spawn=lambda: (1, None))
     host = emulator_process.EmulatorProcess(Share(scenario, tmp_path / "run"), 0, tmp_path, Mock(), nursery)
     monkeypatch.setattr(host, "report", Mock())
-    host.prepare(step, may_have_run)
+    host.prepare(step, may_have_run, Spent([], None, list).accounts)
     host._apply_events(900.0, {})
     for member in host._members.values():  # as after an unexpected death
         member.boot(900.0)
