@@ -45,7 +45,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K29 | a season's storm | none | |
 | K129's rest | a log's three copies only grow | `a_collection_frees_room` | |
 | K130's rest | an I/O error as disks are copied | none | |
-| K37, K39, K40, K41 | `recovery` | `test_recovery_misses`, `of_instruments_too`, `with_live_altimeters_such_ground` | a flat battery, whose cases pass since a redraw |
+| K37, K39, K40, K41 | `recovery` | `test_recovery_misses`, `of_instruments_too`, `with_live_altimeters_such_ground`, `flat_batteries_and_ages_that_err_old` | |
 | K38, K141 | `recovery` at full size | none | |
 | K46 | a field of crevasses | `a_field_of_crevasses_is_found` | |
 | K139 | batteries miss the season | `would_last_a_season` | |
