@@ -22,14 +22,9 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K14's rest | a running move on batteries that collide | `are_off_the_map_as_soon` | two or three rounds on mains |
 | new | a wipe just after a gap, a day later and without the office's bars | none | |
 | K13 | restarts behind an outage | none | |
-| K16 | a shared offset on thin ground | `mislead_nobody_on_thin_ground` | |
-| K17's rest | a small shared offset is seen late | `seen_before_the_first_map_opens` | one that is never seen |
-| K18 | a district of wrong receivers | `before_the_sound_ones_are_switched_on` | |
-| K19 | a wrong receiver among few | `only_two_receivers_misleads_nobody`, `one_receiver_of_four` | |
-| new | all receivers but one are wrong | `all_receivers_but_one_have` | |
+| K16 to K19's rest | offsets of receivers that [no mark has proven](../receivers/marks.md), or of under 4 m | `until_sound_receivers_are_heard` | all but a late sound receiver |
 | K20's rest | under ten stakes on few links | none | |
 | known-202's rest | ice outruns its bound before the fixes show it | `switched_off_before_the_fixes` | stakes that lag while they run |
-| A4's rest | poor receivers, before their second fixes | `from_the_first_fixes` | |
 | new | sound ground closes in an outage of GPS | `though_an_outage_of_gps_goes_on` | |
 | new | a narrow gap closes stakes | `carries_receivers_along` | |
 | K23 | late `moved` | `on_few_links_is_named` | |
@@ -61,11 +56,10 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K54 | false `lost` | `a_storm_names_no_stake` | |
 | K55 | false `moved` | `peers_are_moved_while_running` | |
 | K56 | few receivers | `no_more_doubt_than_many`, `on_one_link_still_counts`, `when_ranges_end`, `the_real_mesh` | |
-| K57 | two wrong receivers | `two_receivers_of_eight` | |
 | K58 | heavy loss closes ground | `keeps_its_place_at_90_percent_loss` | a storm's district |
 | K61 | shear and surges | `after_their_ice_slipped`, `a_frozen_receiver_is_named`, `dies_before_a_surge` | hourly rounds, whose case passes since a redraw |
 | K59, K145 | slow reopening | `with_a_tight_net` | a change of settings, whose case passes since a redraw |
-| K60 | radios that come right | `wrong_from_the_start_and_came_right`, `the_ground_opens_again` | |
+| K60 | radios that come right | `wrong_from_the_start_and_came_right` | |
 | K62 | scarce radios | `on_800_bytes_an_hour`, `an_unusual_data_sheet`, `short_of_bytes_keeps`, `budget_is_lean` | |
 | K63 | loose lobes | `a_ridge_keeps_both_images` | |
 | new | keys wait after a `chmod` of stopped hosts | `after_a_chmod_and_a_reboot_of_all` | |

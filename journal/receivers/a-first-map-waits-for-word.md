@@ -56,3 +56,5 @@ The same two histories forbid keeping a survey open when 2 of 60 receivers share
 Seed 3003 of the subtle errors covered 81% under other draws of loss and jitter. The allowance among four of [the-mesh-as-a-witness.md](the-mesh-as-a-witness.md) came after that. None of 24 such redraws now falls under 90%.
 
 **Tests.** `test_tied_receivers.py` and `test_disputes.py`, in `tests/stake/gnss`.
+
+**Later.** Only a first map on unproven anchors still waits. See [marks](marks.md).

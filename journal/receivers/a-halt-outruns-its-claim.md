@@ -38,3 +38,5 @@ Stakes with an anchor over 1 km away have the long wait again, and `frostmark` p
 Four fresh seeds of `random-receivers` open 0.63 of their 90 rounds, and end 0.95 usable.
 
 **Tests.** `tests/stake/integrity/test_halt.py`.
+
+**Later.** Halts and misfit claims have since been deleted. See [marks](marks.md).

@@ -39,3 +39,5 @@ The first form closed the calm `demo` of seed 713, where [one misplaced GPS stak
 Hints begin only within 180 rounds of a new anchor, and are not stored.
 
 **Tests.** `tests/stake/gnss/test_hints.py`, and the expected failures `seen_before_the_first_map_opens` and `mislead_nobody_on_thin_ground`.
+
+**Later.** Hints have since been deleted. See [marks](marks.md).

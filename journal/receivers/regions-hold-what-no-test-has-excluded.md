@@ -62,3 +62,5 @@ Closing would be safe. But `test_bad_receivers.py` requires open ground there, a
 ## Tests
 
 `tests/stake/gnss/test_unexcluded.py` and `test_one_weak_hint_seconds_no_other`. The expected failures are `mislead_nobody_on_thin_ground`, `seen_before_the_first_map_opens` and `all_receivers_but_one_have`.
+
+**Later.** Only the mesh's test remains, and only for unproven anchors. See [marks](marks.md).
