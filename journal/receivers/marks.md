@@ -57,6 +57,7 @@ Without marks, `frostmark-district` passes 90% usable in round 45, on two seeds.
 - **A wait of 24 rounds from the anchors' test.** On the strip of claim-1 the offset showed only in round 21, and word of it reached the far end in round 37. That left 28 misleading stake-rounds.
 - **A wait of 32 rounds from that test.** After a wipe of all stakes on fast ice the marks are outrun, and the ground stayed closed for 54 and 57 rounds, which missed `recovery`. Counted from the first beacons, it is 43 rounds. 0.10.0 took 24 and 38, so this is a cost.
 - **Waiting for a clear dispute.** On another draw of that strip no receiver ever called one, and 200 stakes misled. I had taken claim-1 for a matter of time, but the evidence never grew. Among unproven witnesses, the fainter offset on which 0.10.0 claimed a misfit is now a dispute. Three sound strips and two sound districts had none that stood.
+- **Letting a proven receiver do without any witness.** Two old tests failed, and rightly: with no witness a later jump is believed. It needs one.
 
 ## What is left
 

@@ -295,7 +295,7 @@ class FaultState:
 
     def _fewest_witnesses(self, receiver: Receiver) -> int:
         """One cannot see an error across the line to it. It will do only for a track that was checked before."""
-        return 0 if receiver.is_proven else 1 if self.was_checked and receiver.is_resumed else WITNESSES
+        return 1 if receiver.is_proven or (self.was_checked and receiver.is_resumed) else WITNESSES
 
     def _hidden_m2(self, test: _Test, is_among_few: bool) -> float:
         """The doubt for an error that the witnesses are too few, or too badly placed, to show."""
