@@ -185,7 +185,7 @@ def test_a_link_that_no_range_has_checked_since_a_restart_leaves_the_list_if_its
     ranges_m = net._range_m
     net._range_m = lambda a, b: None if MOVED in (a, b) and {a, b} & gone else ranges_m(a, b)
     net.boot(MOVED)
-    frame, tags = net.run(12).stakes[MOVED].anchors.frame, {tag_of(address(name)) for name in gone}
+    frame, tags = net.run(6).stakes[MOVED].anchors.frame, {tag_of(address(name)) for name in gone}
     assert tags <= frame._listed.keys()
     net.only[MOVED] = net.places.keys() - gone
     assert net.run(20).stakes[MOVED].anchors.frame is frame and not tags & frame._listed.keys()

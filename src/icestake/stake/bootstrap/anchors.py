@@ -191,8 +191,8 @@ class Anchors:
         self.clouds[0, 0] = position
         self.clouds[SEED] = self.clouds[0]
         sigma_m = math.hypot(self.station.noise_m, model.sheet.gps.bias_sigma_m, carried_m)
-        if beacons.held[beacons.own_tag].is_doubted:  # it may have been moved since its last fix
-            sigma_m = math.sqrt(beacons.held[beacons.own_tag].variance)
+        if (own := beacons.held[beacons.own_tag]).is_doubted or own.verdict.excluded:  # until it stamps a new fix
+            sigma_m = math.sqrt(own.variance)
         self.own_fix = Gaussian(position, sigma_m**2, 0j)
         self.images = [self._along_arc(as_gaussian(self.clouds[0]))]
 

@@ -252,7 +252,10 @@ class DisplacementMonitor:
         """
         neighbours = self._neighbours
         round_s = self._model.round_s if peer.tries > 1 else neighbours.absent_s / ABSENT_ROUNDS
-        silent_s = min(neighbours.missed_s(peer), neighbours.heard_s - neighbours.table.item(peer.slot, CHECKED))
+        checked_s = neighbours.table.item(peer.slot, CHECKED)
+        if checked_s > peer.heard_s and not peer.tries:
+            return False
+        silent_s = min(neighbours.missed_s(peer), neighbours.heard_s - checked_s)
         return (peer.is_severed and peer.tries > 1) or silent_s > SILENT_ROUNDS * round_s
 
     def _break(self, peer: Peer, range_m: float, change_m: float) -> None:

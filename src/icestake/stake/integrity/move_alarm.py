@@ -13,6 +13,7 @@ from icestake.stake.ports import DAY_S, Estimate
 HOME_DEVIATIONS = 3.0  # the former place is a disc of this radius
 UNHELD_REACH = 2.0  # times its size, for a region that is still settling: beside a move these miss by up to 1.6
 SHARP = 2.0  # times the radius of the former place
+UNPLACED_ROUNDS = 20  # without a place for so long, a stake may have stood elsewhere, and be back at its former one
 AGREED_ROUNDS = 30  # a moved group can claim its old place for this long, so a place that agrees ends nothing sooner
 
 
@@ -48,6 +49,7 @@ class MoveAlarm:
         self.suspect()
         self._has_voted = True
         is_blind = self._home is None or bool(self._least_m) or self._radius_m(now_s, self._home) > least_m
+        is_blind |= now_s > self._home_s + UNPLACED_ROUNDS * self._model.round_s
         is_sure |= is_blind and least_m > 0
         if is_sure or not self._was_placed:
             self._raised_s, self._least_m, self._is_new = now_s, least_m, is_sure
