@@ -70,7 +70,7 @@ class Ranger:
         self._period_s = ticks[-1] * TICK_S if ticks else neighbours.range_again_s  # a whole number of them in a day
         affordable_s = model.sheet.ranging.exchange_bytes * model.round_s / (WATCH_SHARE * ledger.means.round_bytes)
         self._watch_s = self._usual_watch_s = max((WATCH_ROUNDS - 0.5) * model.round_s, affordable_s)
-        self._watch_links = 1 if replayed else int(min(self._watch_s / max(affordable_s, 1.0), WATCH_LINKS)) or 1
+        self._most_watched = 1 if replayed else int(min(self._watch_s / max(affordable_s, 1.0), WATCH_LINKS)) or 1
         leased_rounds = max(math.ceil(affordable_s * WATCH_SHARE / LEASED_SHARE / model.round_s), 1)
         self._leased_watch_s, self._is_leased = (leased_rounds - 0.5) * model.round_s, False
         self._unchecked_s = max(UNCHECKED_M / model.bound_m_per_s, affordable_s * MAX_PEERS / 2)
@@ -192,6 +192,11 @@ class Ranger:
         linked = [peer for peer in wanted if peer.link and not unanswered(peer.address)]
         after_boot = [peer for peer in linked if self._intervals[peer].probe_s == -math.inf]
         return {peer.address for peer in after_boot[: 2 * (not load.pressed)] or linked[:is_due]}
+
+    @property
+    def _watch_links(self) -> int:
+        """Where answers have a cost, a crowd's few hubs pay for all of them, and would have no bytes left to speak."""
+        return 1 if self._neighbours.crowded and self._model.sheet.ranging.answer_bytes else self._most_watched
 
     @property
     def _watch_due_s(self) -> float:
