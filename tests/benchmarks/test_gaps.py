@@ -6,7 +6,6 @@ import shapely
 from benchmarks.gaps.draw import TEMPOS, Story
 from benchmarks.gaps.judge import judge, play
 from icestake.field.survey import Moment
-from tests.open_bugs.marks import expect_failure
 
 
 def judged(folder, story):
@@ -14,10 +13,9 @@ def judged(folder, story):
     return judge(story, folder)
 
 
-def test_no_map_of_real_stakes_shows_a_gap_as_clear(tmp_path, request):
+def test_no_map_of_real_stakes_shows_a_gap_as_clear(tmp_path):
     verdict = judged(tmp_path, Story(1, TEMPOS["hours"]._replace(rounds=450)))
     assert not verdict.misses and verdict.judged["central"] and verdict.judged["handheld"]
-    expect_failure(request, "the gap's news jams the way to the gateway, so the office has no clear ground")
     assert verdict.judged["office"]
 
 

@@ -11,6 +11,7 @@ import shapely
 from benchmarks import staged
 from icestake import NoRouteError, UserError, open_run
 from icestake.engines.sim import run_sim
+from icestake.field.links.seam_fit import fit_windows
 from icestake.field.zones.inspections import record_inspection
 from icestake.record.writer import RecordWriter
 from icestake.stake.ports import address
@@ -228,3 +229,14 @@ def test_an_office_sends_no_crew_to_stakes_whose_reports_are_only_late(tmp_path)
     found = open_run(office := tmp_path / "run" / "office").at().changes("4h")
     assert found["late"] and found["visits"] == []
     assert "Vanished" not in icestake("crevasses", office)
+
+
+def test_ice_that_is_only_too_rough_to_rule_out_a_gap_is_closed_but_is_no_possible_gap(tmp_path, monkeypatch):
+    def fit(windows):
+        return (fits := fit_windows(windows))._replace(is_unsure=np.ones_like(fits.is_unsure))
+
+    monkeypatch.setattr("icestake.field.links.seams.fit_windows", fit)
+    xy = staged.grid(8, 6, np.random.default_rng(1))
+    run = write(tmp_path, lambda hour: xy + np.outer(xy[:, 1] * hour / 9600, (1, 0)), 240, 6)
+    found = open_run(run).at().changes("9d")
+    assert found["ground_lost"][0]["causes"] == ["uncertain"] and found["possible_gaps"] == found["visits"] == []

@@ -111,18 +111,15 @@ def _extent(piece: shapely.Polygon, survey: Survey) -> Data:
 
 
 def _unlisted(ground: Ground, range_m: float) -> list[shapely.Polygon]:
-    """The pieces of ground in which links show a gap that may be there, away from every listed crevasse.
-
-    The links of a stake that has vanished are torn too, but that stake is named by itself.
-    """
+    """The pieces of ground in which links show a gap that may be there, away from every listed crevasse."""
     listed = shapely.union_all([hazard.area for hazard in ground.of_kind("crevasse")])
-    own, broken = listed.buffer(_OWN_RANGES * range_m), ground.broken.difference(ground.forsaken)
-    return [piece for piece in _pieces(broken.difference(listed.buffer(_BESIDE_M))) if not own.covers(piece)]
+    own = listed.buffer(_OWN_RANGES * range_m)
+    return [piece for piece in _pieces(ground.gaping.difference(listed.buffer(_BESIDE_M))) if not own.covers(piece)]
 
 
 def _possible_gaps(then: Moment, now: Moment, before: Ground, gaps: list[shapely.Polygon]) -> list[Data]:
     """One is new if any of its ground is."""
-    known = _carried(before.broken, then, now)
+    known = _carried(before.gaping, then, now)
     rows = [_extent(piece, now.survey) | {"new": bool(_pieces(piece.difference(known)))} for piece in gaps]
     return sorted(rows, key=lambda row: not row["new"])
 

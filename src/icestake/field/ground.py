@@ -50,7 +50,8 @@ class Ground:
     map_scale: float = 1.0  # metres of x and y for a metre on the ground
     inspected: Sequence[Inspection] = ()  # those in force, each where its ice is now
     broken: shapely.Geometry = field(default_factory=shapely.Polygon)  # barred for links that have grown or torn
-    forsaken: shapely.Geometry = field(default_factory=shapely.Polygon)  # ... only because an end of each has vanished
+    gaping: shapely.Geometry = field(default_factory=shapely.Polygon)  # the part of that where they show a gap
+    forsaken: shapely.Geometry = field(default_factory=shapely.Polygon)  # the part for links to vanished stakes
 
     @cached_property
     def clear(self) -> shapely.MultiPolygon:

@@ -8,7 +8,6 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from datetime import timedelta
 from functools import cached_property, partial, reduce
-from itertools import compress
 from pathlib import Path
 
 import numpy as np
@@ -431,18 +430,18 @@ class Moment:
         mute = self.vanished | (survey.log is not None and is_unlogged(stakes, survey.links, t_s, survey.round_s))
         zones = find_zones(stakes, survey.links, t_s, survey.beat_s, survey.sheet, unpublished, mute, barred)
         listed = shapely.union_all([each.hazard for each in crevasses])
-        left, grown = list(map(lifts.left_of, self._torn)), list(map(lifts.left_of, self._doubts(listed, inspected)))
-        torn, is_forsaken = shapely.union_all(left), [self._is_forsaken(bar) for bar in self._torn]
-        broken, forsaken = shapely.union_all([torn, *grown]), shapely.Polygon()
-        if any(is_forsaken):
-            forsaken = broken.difference(shapely.union_all([*compress(left, np.logical_not(is_forsaken)), *grown]))
+        bars = [bar._replace(area=lifts.left_of(bar)) for bar in (*self._torn, *self._doubts(listed, inspected))]
+        tears = bars[: len(self._torn)]
+        torn, forsaken = _united(tears), _united([bar for bar in tears if not bar.shows_a_gap])
+        gaping = _united([bar for bar in bars if bar.shows_a_gap])
+        broken = shapely.union_all([gaping, *(bar.area for bar in bars if not bar.shows_a_gap)])
         doubted = shapely.union_all([broken, *map(lifts.left_of, self._unheard_bars)])
         vouched = zones.clear if doubted.is_empty else zones.clear.difference(doubted)
         if not torn.is_empty:
             vouched = less_carried_off(vouched, torn, *self._receivers, survey.range_m)
             vouched = less_necks(vouched, torn, survey.range_m)
         hazards += survey.fixed_hazards
-        more = survey.terrain.ice, zones.unplaced, survey.map_scale, inspected, broken, forsaken
+        more = survey.terrain.ice, zones.unplaced, survey.map_scale, inspected, broken, gaping, forsaken
         return Ground(t_s, survey.crs, survey.box, vouched, hazards, *more)
 
     def _named_bars(self, crevasses: Sequence[Crevasse]) -> list[tuple[str, str, Bar]]:
@@ -523,9 +522,6 @@ class Moment:
                 since_s[stake] = self._vanished_bars[name].since_s
         return np.minimum(since_s[links.a], since_s[links.b])
 
-    def _is_forsaken(self, bar: Bar) -> bool:
-        return bool(len(bar.links) and np.isfinite(self._missed_s[bar.links]).all())
-
     @cached_property
     def _torn(self) -> list[Bar]:
         survey, links = self.survey, self.survey.ranging.links
@@ -544,6 +540,7 @@ class Moment:
         bars = [
             bar for each in dated if len(each.link) for bar in link_bars(each, links, self._trail, shapely.Polygon())
         ]
+        bars = [bar._replace(shows_a_gap=bool(np.isinf(self._missed_s[bar.links]).all())) for bar in bars]
         return bars + self._silenced(cut_s)
 
     def _silenced(self, cut_s: np.ndarray) -> list[Bar]:
@@ -571,8 +568,8 @@ class Moment:
         return SeamSearch(self.survey.ranging, self.t_s, xy, self._stepped)
 
     @cached_property
-    def _widened(self) -> Suspects:
-        """The links across seams that show now, or did at a fixed search and have not shut."""
+    def _widened(self) -> tuple[Suspects, Suspects]:
+        """The links across seams that show now, or did at a fixed search and have not shut; and those on rough ice."""
         survey, links = self.survey, self.survey.ranging.links
         last = self if self.t_s <= survey.latest_s else survey.at(survey.latest_s)
         found = {then_s: survey.seams_at(then_s) for then_s in search_times(last.t_s)}
@@ -581,7 +578,10 @@ class Moment:
         found = {
             then_s: still_open(each, links, self.t_s, self._outran) for then_s, each in found.items() if len(each.pair)
         }
-        return last.seams.suspects(found, [each.t_s for each in in_force(survey.inspections, self.t_s)])
+        suspects = last.seams.suspects(found, [each.t_s for each in in_force(survey.inspections, self.t_s)])
+        seams = Seams.joined([*found.values()])
+        is_shown = np.isin(links.pairs[suspects.link], seams.pair[seams.is_shown])
+        return suspects.take(is_shown), suspects.take(~is_shown)
 
     def _doubts(self, listed: shapely.Geometry, inspected: Sequence[Inspection]) -> list[Bar]:
         """The bars of links that have grown. `listed` is the ground of the crevasses.
@@ -591,15 +591,17 @@ class Moment:
         survey, t_s, links = self.survey, self.t_s, self.survey.ranging.links
         opened = opened_links(self._unanswered, self._alarms, links, self.stakes.names, t_s)
         bars = bars_over(self._stretched, links, self.places)
-        for suspects, share in ((self._stepped, 1.0), (opened, 1.0), (self._widened, _SEAM_SHARE)):
+        shown, rough = self._widened
+        for suspects, share in ((self._stepped, 1.0), (opened, 1.0), (shown, _SEAM_SHARE), (rough, _SEAM_SHARE)):
             earlier = np.searchsorted([each.t_s for each in inspected], suspects.since_s)
             for count in np.unique(earlier):
                 held = reduce(shapely.difference, (each.area for each in inspected[:count]), listed)
-                bars += link_bars(suspects.take(earlier == count), links, self._trail, held, share)
-        if len(self._widened.link):
-            stakes = np.union1d(links.a[self._widened.link], links.b[self._widened.link])
-            barred = shapely.union_all([listed, *(bar.area for bar in bars)])
-            bars += bars_over(pockets(barred, self.places[stakes], survey.range_m), links, self.places)
+                own = link_bars(suspects.take(earlier == count), links, self._trail, held, share)
+                bars += [bar._replace(shows_a_gap=suspects is not rough) for bar in own]
+        if len(seamed := np.append(shown.link, rough.link)):
+            xy = self.places[np.union1d(links.a[seamed], links.b[seamed])]
+            lanes = pockets(shapely.union_all([listed, _united(bars)]), xy, survey.range_m)
+            bars += [bar._replace(shows_a_gap=False) for bar in bars_over(lanes, links, self.places)]
         if survey.news:
             unread = unread_links(self._unanswered, links, self.stakes.names, t_s)
             bars += [Bar(each.area, each.since_s) for each in link_bars(*unread, self._trail, shapely.Polygon())]
@@ -637,6 +639,10 @@ class Moment:
         """Of those that are open. Finding none counts only if the readings could have shown one."""
         count = sum(crevasse.state != "closed" for crevasse in crevasses)
         return f"{count:,}" if count or self.slowest_shown else "too few readings to tell"
+
+
+def _united(bars: Sequence[Bar]) -> shapely.Geometry:
+    return shapely.union_all([bar.area for bar in bars])
 
 
 def sensitivity_text(slowest_m_per_day: float | None) -> str:

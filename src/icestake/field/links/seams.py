@@ -46,10 +46,11 @@ class Seams(NamedTuple):
     sound_s: np.ndarray
     sound_m: np.ndarray  # its length then
     grown_m: np.ndarray  # since
+    is_shown: np.ndarray  # or else the flow is only too rough to rule out a gap
 
     @classmethod
     def joined(cls, parts: Sequence["Seams"]) -> "Seams":
-        none = cls(np.empty(0, int), np.empty(0, int), np.empty(0), np.empty(0), np.empty(0))
+        none = cls(np.empty(0, int), np.empty(0, int), np.empty(0), np.empty(0), np.empty(0), np.empty(0, bool))
         return cls(*map(np.concatenate, zip(none, *parts, strict=True)))
 
     def take(self, rows: np.ndarray) -> "Seams":
@@ -172,12 +173,13 @@ class SeamSearch:
         is_faint |= (spread_m > _ROOM_M / 2)[:, None] & (away <= 1)
         is_still[own] = is_barred.any(axis=1) | (least_m < _ROOM_M)
 
-        def seams(is_across: np.ndarray) -> Seams:
+        def seams(is_across: np.ndarray, is_shown: bool = True) -> Seams:
             window, rank = np.nonzero(is_across)
             link, grown = near[own[window], rank], grown_m[own[window], rank]
-            return Seams(stakes[own[window]], links.pairs[link], then.t_s[link], then.range_m[link], grown)
+            sound = then.t_s[link], then.range_m[link]
+            return Seams(stakes[own[window]], links.pairs[link], *sound, grown, np.full(len(link), is_shown))
 
-        return _Look(seams(is_barred), seams(is_faint), seams(is_unsure), stakes[is_still])
+        return _Look(seams(is_barred), seams(is_faint), seams(is_unsure, False), stakes[is_still])
 
 
 def _spread_m(fits: Fits, spacing_m: np.ndarray) -> np.ndarray:

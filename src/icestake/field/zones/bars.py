@@ -24,6 +24,7 @@ class Bar(NamedTuple):
     area: shapely.Geometry
     since_s: float  # of its newest evidence, but for the growth of its links
     links: np.ndarray = np.empty(0, int)  # across it
+    shows_a_gap: bool = True  # or else one only cannot be ruled out, or the links end in a stake that has vanished
 
 
 def beside(ends: np.ndarray, range_m: float) -> np.ndarray:
