@@ -24,7 +24,18 @@ Each earlier fix had taught the list one more shape of move. So `python -m bench
 
 ## Results
 
-RESULTS
+After the first two steps below, ten fresh seeds gave 350 answers after a move. Eight were over a metre off, eight intervals missed the width, four states were wrong, and four answers had a false line.
+Tracing those gave the last two steps. The five hardest kinds of move were then run again, so these seeds are no longer fresh:
+
+| of 50 answers | a metre off | width outside | rate outside | wrong state | false line |
+| --- | --- | --- | --- | --- | --- |
+| both banks | 0 | 0 | 0 | 0 | 0 |
+| a few | 0 | 0 | 2 | 2 | 0 |
+| a row | 1 | 1 | 1 | 1 | 0 |
+| a group | 0 | 0 | 0 | 0 | 0 |
+| each its own way | 2 | 0 | 2 | 1 | 0 |
+
+The find page-4 is right on seeds 1 to 3.
 
 In the tester's three cases, run with real stakes, the widths on the last day are 2.51 m (2.11 to 3.52) and 2.33 m (1.95 to 3.11) for 2.7, and 1.32 m (1.00 to 2.04), `open`, for 1.5. Those figures are from before the last three steps below.
 

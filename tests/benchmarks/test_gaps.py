@@ -15,8 +15,9 @@ def judged(folder, story):
 
 def test_no_map_of_real_stakes_shows_a_gap_as_clear(tmp_path):
     verdict = judged(tmp_path, Story(1, TEMPOS["hours"]._replace(rounds=450)))
-    assert not verdict.misses and verdict.judged["central"] and verdict.judged["handheld"]
-    assert verdict.judged["office"]
+    if verdict.misses or not (verdict.judged["central"] and verdict.judged["handheld"]):
+        pytest.fail(str(verdict))  # which no rate excuses
+    assert verdict.judged["office"]  # the gap's news can jam the way to the gateway, and close the office's map
 
 
 @pytest.mark.parametrize("seed", [1, 2])
