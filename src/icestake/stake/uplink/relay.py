@@ -172,6 +172,11 @@ class Relay:
         return min(self._budget.available, self._budget.limit(Service.UPLINK))
 
     @property
+    def _is_crowded_out(self) -> bool:
+        """Whether the survey would take every byte, as it does for half an hour after a neighbour's return."""
+        return self._budget.is_busy or self._budget.is_saving
+
+    @property
     def _load(self) -> int:
         """A stake that has no bytes to spare passes for half full, so that parcels go round it."""
         budget = self._budget
@@ -183,7 +188,7 @@ class Relay:
 
     def _ahead(self, due: Sections) -> Sections:
         """Those that may go ahead of the survey."""
-        is_lent = self._budget.is_busy and self._lent >= self._frame_cost + self.parcel_bytes
+        is_lent = self._is_crowded_out and self._lent >= self._frame_cost + self.parcel_bytes
         return [each for each in due if each[0] == URGENT or (is_lent and each[0] != BULK)]
 
     def _owes_advert(self) -> bool:
@@ -264,7 +269,7 @@ class Relay:
         header = Header(self._tag, to if to and cargo else self._awaiting(sections), serial, *way)
         frame = frames.seal(header, sections, self._seed)
         if to and cargo:
-            if self._budget.is_busy and cargo[-1][0] != URGENT:
+            if self._is_crowded_out and cargo[-1][0] != URGENT:
                 self._lent = max(self._lent - self._frame_cost - _size(cargo), 0.0)
             is_prompt = cargo[0][0] == URGENT and gradient.is_idle(to)  # a loaded relay is slow to answer
             wait = URGENT_RETRY_ROUNDS if is_prompt else RETRY_ROUNDS
