@@ -38,6 +38,12 @@ A restart had cleared everything that a stake inside a group held of its old pla
 | Half of a block stayed outside its regions | Its GPS stakes took their leap for a faulty receiver. | Fixes that leap beside a moved group restart their stake. |
 | A GPS stake without fixes claimed its old place | The doubt about its track was in its beacon, and not in its own fix. | It is in both. |
 
+The whole suite then found three more.
+
+- That doubt was tied to a stamp. When the stake left its stale track out, that made a new stamp, and when it took the track back it claimed its old place again. Its own fix now stays in doubt until it stamps a sound one.
+- A stake that was put back from two links, with no place in between, had been named by its peers' shifts. A vote of broken links now raises the alarm of a stake that has had no place for 20 rounds.
+- A group that came back into earshot had its links severed, for rangings that had failed while its frames did too. It then reopened late in 2 of 8 draws, and now in none. Only tries while the peer is heard count.
+
 ## Closing on the first doubt
 
 A moved group kept its place for 25 to 36 rounds (R17). The slow cases that I traced were waiting for a vote.

@@ -33,6 +33,7 @@ class SeveredLinks:
         with contextlib.suppress(DiskError, struct.error):
             self._stored_s = dict(_LINK.iter_unpack(disk.slot(_SLOT)))
         self._unmet_s = dict(self._stored_s)
+        self._unheard_tries: dict[int, int] = {}  # by address: the rangings that failed while its frames did too
 
     def review(self) -> None:
         """Call it when a wake's senders have been met, and before their messages are read."""
@@ -46,8 +47,10 @@ class SeveredLinks:
                 neighbours.sever(peer, peer.link)
         since_s = neighbours.heard_s - DEAF_SHARE * neighbours.absent_s
         failing = [peer for peer in peers.values() if peer.tries >= VAIN_TRIES and peer.link and peer.heard_s > since_s]
+        self._note_unheard(since_s)
         if failing and not (odds := neighbours.rangeability).is_doubted:  # then loss is the likelier cause
-            failing = [peer for peer in failing if peer.is_severed or peer.tries >= odds.tries_worth(VAIN_TRIES)]
+            least = odds.tries_worth(VAIN_TRIES)
+            failing = [peer for peer in failing if peer.is_severed or self._heard_tries(peer) >= least]
         if failing and self._is_given_up(failing):
             for peer in failing:
                 if peer.link and peer.heard_s > peer.asked_s and not peer.is_severed:
@@ -55,6 +58,18 @@ class SeveredLinks:
         if failing or self._stored_s:
             kept = (each for each in peers.values() if each in failing or each.address in self._stored_s)
             self._store(self._unmet_s | {peer.address: peer.severed_s for peer in kept if peer.is_severed})
+
+    def _note_unheard(self, since_s: float) -> None:
+        """A peer that is back from a storm has failed many rangings, and none of them while its frames crossed."""
+        tries, peers = self._unheard_tries, self._neighbours.peers
+        self._unheard_tries = {
+            address: peer.tries if peer.heard_s <= since_s else min(tries.get(address, 0), peer.tries)
+            for address, peer in peers.items()
+            if peer.tries
+        }
+
+    def _heard_tries(self, peer: Peer) -> int:
+        return peer.tries - self._unheard_tries.get(peer.address, 0)
 
     def _is_given_up(self, failing: list[Peer]) -> bool:
         """Whether either end has given up one of these links, and the own radio works or need not reach so far."""
