@@ -14,6 +14,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | --- | --- | --- | --- |
 | K110's rest | a drive that spoils more, under `run` | `test_copies` | |
 | K101's rest | a late refill of all neighbours | `though_its_links_have_got_worse` | |
+| new | a late submission behind refills; slow reopening after a wipe | `a_flood_of_submissions_is_refused`, `a_pile_on_fast_ice`, both in `rates.toml` | |
 | K4 | gaps in ice that shrinks | `between_them_shrinks_as_much` | 1 to 2 m in rough ice |
 | K6's rest | a late `cut` at 80% loss, or on batteries | none | |
 | K8's, K111's rest | the office's lease far from a gateway | none | |

@@ -71,6 +71,12 @@ Its release stays too, or a long storm would leave keepers full until the next c
 The contract now lets any stake's copy stand in once both ends have lost their disks, and `check` and the audit follow it. So a late refill (D7, and the 1 in 8,000 of K108) loses only what nobody else overheard.
 It is still late: sizing all logs for 75% loss would pass that test, but takes two thirds of their room, and a worse loss would beat it again. If all of a stake's neighbours are wiped, and then the stake, nothing is left. That stays a known issue.
 
+## Two tests that now miss
+
+- **A flood of submissions as all neighbours are wiped** misses its 30 rounds on 1 draw of 8, and 0.10.0 on none. In that draw refills took three frames in a row, and six offers to one peer went unanswered, so two submissions took 32 rounds.
+  On 24 seeds of the losses, the slowest took 26 rounds on 0.10.0, 28 with overhearing off, and 32 with it on; the next slowest with it on took 26. That looks like a rare draw which 0.10.0 has too, but I did not find one there, so it is listed as an open bug.
+- **A pile on fast ice** reopens after 29 rounds, where its test allows 20. It misses on 4 draws of 4, and 0.10.0 on 2. Overhearing is not the cause: without it the figure is also 29. Without the head start that wiped stakes now repay, it is 22.
+
 ## No room
 
 A stake that turns nearby spares away, or drops a copy that may be the last, raises the alarm `spares`, and `status` asks for a collection. An alarm already reaches the record on every engine, and the office by radio. A new column of `uncollected/` would have needed ten files changed, and would not have reached the office.
