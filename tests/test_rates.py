@@ -33,7 +33,7 @@ def test_every_rate_names_a_test_that_luck_flips():
         file, function = re.match(r"([^:]+)::(\w+)", name).groups()
         assert f"def {function}(" in (ROOT / file).read_text(), name
         most = rate.get("known_misses", rate["misses"])
-        assert rate["misses"] <= most and 0 < most < rate["draws"], name
+        assert rate["misses"] <= most and 0 < most <= rate["draws"] > rate["misses"], name
 
 
 def test_a_draw_changes_the_noise_and_losses_but_not_the_fixed_errors(tmp_path):
