@@ -11,3 +11,7 @@ Entry: K125
 Stakes that miss single wakes are still counted with the next report, so `check` still allows for a killed host's last 20 s.
 
 **Test.** `killed_just_after_a_stall`.
+
+## A skip overcharged a battery
+
+A test on real processes showed `energy/` falling from 0.105 to 0.050 Wh. The stake had first woken in the last step before a skip. What it tells its radio is heard in the next step, and that step charged the batteries first, so its radio counted as ready for all 17 skipped rounds. After a skip the emulator now hears first. In other steps the order is the sim's, and makes no difference to the charge. A wake that ends only after the skip could do the same, so what it says of sleep is dropped. The test is `just_before_a_skip_is_not_charged`.

@@ -83,6 +83,7 @@ def test_a_restarted_host_hands_out_no_row_of_a_field_log_again(tmp_path, count,
         index = min(range(count), key=lambda index: len(acks(hosts.runs[index])))
         eventually(lambda: count == 1 or mirrored(hosts.data[1 - index], index, Sign.USED))
         hosts.hosts[index].kill()
+        killed_s = hosts.now_s()
         wakes = 0 if is_lost else len(estimates(hosts.runs[index])[f"s{index}"])
         for folder in (hosts.runs[index], hosts.data[index]) * is_lost:
             shutil.rmtree(folder)
@@ -90,4 +91,5 @@ def test_a_restarted_host_hands_out_no_row_of_a_field_log_again(tmp_path, count,
         answer(hosts.runs[index], f"s{index}")
         eventually(lambda: len(estimates(hosts.runs[index])[f"s{index}"]) > wakes + 80)
         hosts.stop()
-    assert len({row["reading"] for row in acks(*hosts.runs)}) == 1
+    # Two hosts may each hand it out before either hears of the other, but none may after the restart.
+    assert (rows := acks(*hosts.runs)) and all(row["last_s"] < killed_s for row in rows)

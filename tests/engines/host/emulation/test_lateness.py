@@ -12,7 +12,7 @@ def test_a_handheld_is_not_given_frames_that_came_rounds_late(tmp_path):
     air, headers = MagicMock(_unrouted=[]), blank_headers(2)
     air._share.scenario = make(tmp_path, pairs(1, 50))
     headers["start_s"], headers["length"] = (8 * 60, 19 * 60), 3
-    Air.wake(air, 20 * SLOTS, [Transmissions(headers, objects([b"old", b"new"])).to_bytes()], ())
+    Air.wake(air, 20 * SLOTS, Transmissions(headers, objects([b"old", b"new"])), ())
     assert air.handhelds.step.call_args.args[1].payloads.tolist() == [b"new"]
 
 

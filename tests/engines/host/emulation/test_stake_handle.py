@@ -9,6 +9,9 @@ from icestake.engines.host.emulation.stake_handle import StakeHandle
 from icestake.engines.host.replication.spent import Spent
 from icestake.engines.host.share import Share
 from icestake.errors import CollectFirstError, OpenOutcomeError
+from icestake.stake.ports import Sleep
+from icestake.world.energy import MJ_PER_WH, PARTS
+from icestake.world.schedule import SLOTS
 from tests.world.support import make
 
 
@@ -49,3 +52,27 @@ def test_only_one_boot_on_one_life_of_a_host_is_told_of_a_planting(tmp_path, mon
         member.boot(900.0)
     configs = [call.args[1] for call in channel.return_value.send.call_args_list if call.args[0] == "boot"]
     assert len(configs) == 4 and "".join(each.id for each in configs if each.just_planted) == told
+
+
+def test_a_radio_that_was_told_to_rest_just_before_a_skip_is_not_charged_for_it(tmp_path, monkeypatch):
+    scenario = make(tmp_path, [{"id": "a"}], duration_s=3600, power={})
+    monkeypatch.setattr(stake_handle, "Channel", Mock())
+    monkeypatch.setattr(emulator_process, "Channel", supervisor := Mock())
+    nursery = Mock(spawn=lambda: (1, None))
+    host = emulator_process.EmulatorProcess(Share(scenario, tmp_path / "run"), 0, tmp_path, Mock(), nursery)
+    monkeypatch.setattr(host, "report", Mock())
+    monkeypatch.setattr(host, "_turns", Mock())
+    host.prepare(SLOTS, False, Spent([], None, list).accounts)
+    host.world.rest(0, 61.0, 1.0, Sleep(60.0, answer=()))
+    host.step(20 * SLOTS, True, [message for _, message in host._air.send([0], [61.0], [[]])], [])
+    *_, accounts = (call.args[1] for call in supervisor.return_value.send.call_args_list if call.args[0] == "drew")
+    assert accounts.t_s == [1200] and accounts.parts_wh[0, PARTS.index("answer")] < 210 * 120 / MJ_PER_WH
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_wake_that_ends_after_a_skip_does_not_switch_its_radio_off_in_the_past(tmp_path, is_late):
+    member = StakeHandle(home := Mock(), 0, Mock(id="A"), Mock(), tmp_path)
+    if is_late:
+        member.go_away()
+    member.rests(sleep := Sleep(60.0, answer=()), 0)
+    assert home.world.rest.call_args.args[3] == (None if is_late else sleep)

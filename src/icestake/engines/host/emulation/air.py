@@ -31,11 +31,14 @@ class Air:
         self._unrouted: list[bytes] = []
         self._used_rows: set[int] = set()
 
-    def wake(self, step: int, heard: list[bytes], silent_hosts: Sequence[int]) -> Wakes:
-        self._silent_hosts = silent_hosts
-        sent = Transmissions.from_bytes(heard)
-        self.world.hear(sent)
+    def hear(self, heard: list[bytes]) -> Transmissions:
+        self.world.hear(sent := Transmissions.from_bytes(heard))
         self._note_rows(sent)
+        return sent
+
+    def wake(self, step: int, sent: Transmissions, silent_hosts: Sequence[int]) -> Wakes:
+        """Takes what `hear` gave."""
+        self._silent_hosts = silent_hosts
         oldest_s = (step / SLOTS - STALE_ROUNDS) * self._share.scenario.round_s
         fresh = sent.take(sent.headers["start_s"] >= oldest_s)
         self._unrouted += [each.to_bytes() for each in self.handhelds.step(step, fresh)]

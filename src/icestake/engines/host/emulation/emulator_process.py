@@ -69,7 +69,7 @@ class EmulatorProcess:
         self.backhaul = Backhaul(scenario, share.out, share.ids)
         self._visits = deque(scenario.visits)
         self._after_crew: Callable[[], None] | None = None  # the step that waits for a scenario's collection
-        self._step_s = 0.0
+        self._step_s, self._next_step = 0.0, 0
         self._turns = Turns()
         self._ranging: list[tuple[StakeHandle, int, list[int]]] = []
         self._spoken: list[tuple[int, float, list[bytes]]] = []
@@ -100,6 +100,7 @@ class EmulatorProcess:
     def prepare(self, step: int, may_have_run: bool, logged: Accounts) -> None:
         """Boots the stakes that run at the start of this step, the first of this life."""
         self._step_s = step_start_s(step, self._round_s)
+        self._next_step = step
         self.world.join(self._step_s)
         if step:
             self._recall_alarms()
@@ -137,11 +138,13 @@ class EmulatorProcess:
             for member in self._members.values():
                 member.go_away()
                 self.world.rouse(member.row, self._step_s)
+        # What the radios were told just before a skip must count before the batteries are charged for its span.
+        early, self._next_step = self._air.hear(heard) if step > self._next_step else None, step + 1
         for row in self.world.run_flat(step):
             self._members[row].run_flat()
         self._log_energy()
         self._serve_gateways(self._step_s)
-        wakes = self._air.wake(step, heard, silent_hosts)
+        wakes = self._air.wake(step, self._air.hear(heard) if early is None else early, silent_hosts)
         rows, times_s = wakes.rows.tolist(), wakes.t_s.tolist()
         gauges = self.world.gauges(wakes.rows, wakes.t_s)
         self._apply_events(step_start_s(step + 1, self._round_s), dict(zip(rows, times_s, strict=True)))

@@ -271,6 +271,7 @@ class StakeHandle:
         self.answers = answers
 
     def rests(self, sleep: Sleep | None, syncs: int) -> None:
+        sleep = None if self.was_away else sleep  # this wake outlasted a later one's time, which is already charged
         self.next_s = self._home.world.rest(self.row, self.wake_s, self._timer_s, sleep, syncs)
 
     def relays_on(self, patterns: tuple[Pattern, ...]) -> None:
