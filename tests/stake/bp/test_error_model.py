@@ -2,7 +2,7 @@
 
 from icestake.stake.ports import address
 from icestake.stake.radio import wire
-from icestake.stake.radio.neighbours import RANGE
+from icestake.stake.radio.neighbours import MODES, RANGE
 from tests.stake.net import CORNERS, ROUND_S, Net, grid, opened, reach_m, rewritten
 from tests.stake.surveys.test_sparse_surveys import MIDDLE, show_images
 
@@ -41,8 +41,10 @@ def test_three_peers_are_enough_for_a_stake_that_has_no_others():
 def test_a_stake_that_a_peer_has_contradicted_does_not_grow_sure_when_its_peers_lose_their_places():
     net = Hearsay((*SPREAD, WITNESSES[0]), muted=()).run(30)
     neighbours = net.stakes[LONE].neighbours
-    neighbours.table[neighbours.peers[address(WITNESSES[0])].slot, RANGE] += 12.0
-    assert reach_m(net.run(1).estimate(LONE)) > 10.0
+    witness = neighbours.table[neighbours.peers[address(WITNESSES[0])].slot]
+    witness[RANGE] += 12.0
+    assert any(net.run(1) and witness[MODES] for _ in range(2))  # a peer contradicts only while its belief counts
+    assert reach_m(net.estimate(LONE)) > 10.0
     net.muted = (*SPREAD, *WITNESSES)
     assert len(net.run(15).stakes[LONE].belief.modes) == 1 and net.estimate(LONE).age_s == 0
     assert reach_m(net.estimate(LONE)) > 10.0
