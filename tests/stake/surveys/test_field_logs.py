@@ -49,7 +49,7 @@ def test_a_burst_of_rows_is_not_replayed_as_new_once_the_log_thins(tmp_path):
     scores = replay(tmp_path, Plot(6, 6, valley, round_s=HOUR_S), lambda _: times_s, 70)
     assert scores.usable[10].mean() > 0.9
     acks = ds.dataset(tmp_path / "run" / "acks").to_table()
-    dated_s = np.array([int(name.rsplit("-", 1)[1]) for name in acks["reading"].to_pylist()])
+    dated_s = np.array([int(name.partition("@")[0].rsplit("-", 1)[1]) for name in acks["reading"].to_pylist()])
     assert np.abs(dated_s[:, None] - times_s).min(axis=1).max() <= 5
 
 
