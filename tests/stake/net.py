@@ -158,7 +158,7 @@ def opened(frames: list[Frame]) -> list[wire.Message]:
 def sealed(message: wire.Message, body: bytes) -> Frame:
     """A frame with a valid checksum. Its serial follows the time, so that no receiver takes it for a duplicate."""
     framer = wire.Framer(message.sender, message.boot, message.altitude, SEED, 4096, 0)
-    framer.has_gps = message.has_gps
+    framer.has_gps, framer.tick = message.has_gps, message.tick
     for _ in range(int(message.t_s / ROUND_S) % 8):
         framer.frames(b"")
     return Frame(message.t_s, framer.frames(body)[0])
