@@ -34,6 +34,9 @@ The debt, the flag and the standing are deleted.
 
 So the cost falls where no reading comes back. Calm starts are unchanged, and stakes that are planted late now have a head start too.
 
+**A restart in the first hour repays too long.** A kept disk's last entry can be 20 rounds old, and a reading moves the time on only to within five minutes. A restart of 12 stakes in round 50 closed them for 21, 21, 21, 21, 20 and 21 rounds on six seeds, and for 18, 21, 18, 16, 21 and 21 in 0.10.0.
+Counting on to the last wake that the disk has noted gave 21, 19, 16, 21, 19 and 21. That is `budget-from-the-last-wake.patch`. It is not applied, because it draws every run with such a restart again, and those were not rerun. Apply it with the next change to a stake's traffic.
+
 ## Who gives the word
 
 - The sim gives it at a stake's first boot.

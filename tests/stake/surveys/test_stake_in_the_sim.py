@@ -10,7 +10,6 @@ from icestake.stake.ports import address
 from icestake.stake.radio.neighbours import tag_of
 from icestake.world.builtin import Layout, survey
 from icestake.world.scenario import load_scenario
-from tests.open_bugs.marks import expect_failure
 from tests.stake.net import CORNERS, grid
 from tests.world.support import DEFAULTS, PERFECT, fault, make
 
@@ -57,10 +56,8 @@ def estimates(folder):
         pytest.param(90, {"gps": {"interval_s": 3600}}, id="a fix an hour"),
     ],
 )
-def test_an_unusual_data_sheet_still_maps_the_survey(tmp_path, request, rounds, keys):
+def test_an_unusual_data_sheet_still_maps_the_survey(tmp_path, rounds, keys):
     report = run(tmp_path, SQUARE, rounds, **keys)
-    if keys.get("radio") == SMALL_FRAMES | SMALL_BUDGET:
-        expect_failure(request, "on so scarce a radio, mapping can take over ten hours")
     assert report.series["open_share"][-1] >= 0.85
 
 
