@@ -14,7 +14,6 @@ from tests.stake.net import CORNERS, grid
 from tests.world.support import DEFAULTS, PERFECT, fault, make
 
 SQUARE = [{"x": z.real, "y": z.imag, "gps": int(name in CORNERS)} for name, z in grid().items()]
-UNMARKED = {"mark_sigma_m": 1000}
 SMALL_FRAMES = {"max_frame_bytes": 64}
 LATE = {"jitter_s": 30}
 SMALL_BUDGET = {"budget_bytes_per_hour": 900}
@@ -61,9 +60,9 @@ def test_an_unusual_data_sheet_still_maps_the_survey(tmp_path, rounds, keys):
     assert report.series["open_share"][-1] >= 0.85
 
 
-def test_a_lone_stake_with_gps_and_no_mark_does_not_believe_its_receiver(tmp_path):
+def test_a_lone_stake_with_gps_does_not_believe_its_receiver(tmp_path):
     """It cannot tell its first life from one after the loss of a disk that held the receiver's conviction."""
-    scores = run(tmp_path, [{"gps": 1}], 30, gps=UNMARKED).scores
+    scores = run(tmp_path, [{"gps": 1}], 30).scores
     assert scores.covered.all() and not scores.usable.any()
 
 
@@ -75,8 +74,8 @@ def test_stakes_planted_late_in_the_first_hour_map_the_survey_within_25_rounds(t
     assert np.nanmax(report.series["open_share"]) >= 0.85
 
 
-def test_a_receiver_that_nothing_can_check_places_nobody(tmp_path):
-    scores = run(tmp_path, [{"gps": 1}, {"x": 50}], 30, gps=UNMARKED).scores
+def test_a_receiver_that_no_other_can_check_places_nobody(tmp_path):
+    scores = run(tmp_path, [{"gps": 1}, {"x": 50}], 30).scores
     assert scores.covered.all() and not scores.usable[-1].any()
 
 
