@@ -29,7 +29,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | new | sound ground closes in an outage of GPS | `though_an_outage_of_gps_goes_on` | |
 | new | a narrow gap closes stakes | `carries_receivers_along` | |
 | K23 | late `moved` | `on_few_links_is_named` | |
-| new | first lobes on a very scarce radio | `on_a_very_scarce_radio` | |
+| new | first lobes on a very scarce radio | none, since every change to the traffic moved it to another draw of `small frames and budget` | |
 | new | a restart in the first hour repays too long | `closes_the_ground_for_20_rounds_at_most` | |
 | P94 | an age that errs old | `not_much_too_old` | |
 | new | a falling epoch | `test_lost_disk_and_clock` | |

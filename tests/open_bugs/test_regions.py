@@ -1,12 +1,10 @@
 """Open bugs that put stakes outside their regions, or leave a move unnamed."""
 
 from tests.open_bugs.marks import expect_failure
-from tests.rates import drawn
 from tests.stake.bootstrap.test_neck import mirrored, spur_net
 from tests.stake.net import grid
 from tests.stake.plots import Plot
-from tests.stake.surveys.test_stake_in_the_sim import SMALL_BUDGET, SMALL_FRAMES, SQUARE, judged
-from tests.world.support import DEFAULTS, make
+from tests.stake.surveys.test_stake_in_the_sim import judged
 
 
 def test_a_moved_group_on_few_links_is_named_within_30_rounds(tmp_path, request):
@@ -40,13 +38,3 @@ def test_a_spur_keeps_its_true_side_though_its_only_beacon_lies(request):
     assert all(map(net.run(30).covered, grid()))
     expect_failure(request, "one beacon is enough to drop the other lobe")
     assert all(map(net.covered, net.places.keys() - {"spur 3,2"}))
-
-
-def test_first_places_on_a_very_scarce_radio_are_in_their_regions(tmp_path, request):
-    """The one draw in eight that shows it."""
-    scenario = make(tmp_path, SQUARE, DEFAULTS, duration_s=125 * 60, radio=SMALL_FRAMES | SMALL_BUDGET)
-    with drawn(5):
-        report = judged(scenario, tmp_path / "run")
-    assert not report.scores.misleading.any()
-    expect_failure(request, "two stakes publish two lobes each, and are in neither")
-    assert report.promises["honest"].holds
