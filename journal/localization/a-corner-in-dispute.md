@@ -17,4 +17,4 @@ The corner is still turned: this widens it, and does not find the right links.
 **Still open.** After [a later redraw](../project/what-a-partial-list-redrew.md) the same stake misleads again, for 14 rounds: it claims 4.6 m and is 13 m off. Its six links fit, its image is 9 m off too,
 and in the rounds that I looked at, no peer's patch blames a link. Six fresh draws of the layout hold, with nobody misleading.
 
-**Tests.** `test_local_frame.py`, and `thin-dent` in `test_awkward_ground.py`, which is expected to fail.
+**Tests.** `test_local_frame.py`, and `thin-dent` in `tests/open_bugs/test_regions.py`, which is expected to fail [again](../receivers/marks.md#what-it-uncovered).

@@ -23,6 +23,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K14's rest | a running move on batteries that collide | `are_off_the_map_as_soon` | two or three rounds on mains |
 | new | a wipe just after a gap, a day later and without the office's bars | none | |
 | K13 | restarts behind an outage | none | |
+| H17 | blocked paths turn a thin corner | `a_corner_that_blocked_paths_have_turned` | |
 | K16 to K19's rest | offsets of receivers that [no mark has proven](../receivers/marks.md), or of under 4 m | `until_sound_receivers_are_heard` | all but a late sound receiver |
 | K20's rest | under ten stakes on few links | none | |
 | known-202's rest | ice outruns its bound before the fixes show it | `switched_off_before_the_fixes` | stakes that lag while they run |

@@ -35,7 +35,7 @@ It understates a true scatter's variance by 40% at three steps and 6% at 64. Non
 | all eight jump 4.5 m | 11 | 0 |
 | five of six jump 5 m | 3 | 0 |
 
-The changes were traced on some of these same seeds. FRESH
+The changes were traced on some of these same seeds. On 12 fresh ones, with a jump of 4.5 m in round 25, none broke `honest`, with or without slow errors.
 
 **Cost.** Ground that rests on jumped receivers now stays closed, where it used to open in the wrong place. At the end of those runs, 0 to 45% of stakes were usable.
 

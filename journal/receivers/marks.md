@@ -38,16 +38,18 @@ Surveys that broke `honest`, of 12 unless stated. The offsets point in random di
 | 5 of 6, by 40 m | 12 | 0 | |
 | 1 of 2, by 15 m | 4 | 0 | |
 | 6 of 8, by 4.5 m | 2 | 0 | 2 |
-| 6 of 8, by 2.5 m | BASE25 | 4 | |
-| 4 of 6, by 15 m, with six neighbours (8 surveys) | BASETHIN | 0 | 0 |
-| all scatter by 4 m (48 surveys) | BASEPOOR | 0 | |
+| 6 of 8, by 2.5 m | 9 | 4 | |
+| 4 of 6, by 15 m, with six neighbours (8 surveys) | 0 | 0 | 0 |
+| all scatter by 4 m (48 surveys) | 0 | 0 | |
+
+The last two rows show no gain. There the gain rests on the two known surveys that broke `honest`, which are now tests.
 
 | open share, seeds 41 and 42 | the commit before | with marks |
 | --- | --- | --- |
 | `demo` | 0.899 | 0.908 |
 | `six-neighbours` | 0.134 | 0.326 |
 | `three-receivers` | 0.076 | 0.077 |
-SCORES
+
 The stake's CPU fell by 6 to 13% in those runs, on a busy machine. In the first 26 rounds of `frostmark-district` and `random-receivers`, on four seeds each, nobody misled and no receiver was named.
 Without marks, `frostmark-district` passes 90% usable in round 45, on two seeds.
 
@@ -58,6 +60,12 @@ Without marks, `frostmark-district` passes 90% usable in round 45, on two seeds.
 - **A wait of 32 rounds from that test.** After a wipe of all stakes on fast ice the marks are outrun, and the ground stayed closed for 54 and 57 rounds, which missed `recovery`. Counted from the first beacons, it is 43 rounds. 0.10.0 took 24 and 38, so this is a cost.
 - **Waiting for a clear dispute.** On another draw of that strip no receiver ever called one, and 200 stakes misled. I had taken claim-1 for a matter of time, but the evidence never grew. Among unproven witnesses, the fainter offset on which 0.10.0 claimed a misfit is now a dispute. Three sound strips and two sound districts had none that stood.
 - **Letting a proven receiver do without any witness.** Two old tests failed, and rightly: with no witness a later jump is believed. It needs one.
+
+## What it uncovered
+
+The 20 m that thin ground used to hold for its first 75 rounds also hid errors that have nothing to do with receivers. `thin-dent` has [a turned corner](../localization/a-corner-in-dispute.md), where on 0.10.0 one stake is 8 m off and claims 5.3 m.
+It now misleads in 2 of 4 draws, against none of 4, and is an expected failure again. The old hold would have covered one of the two. In the other the stake is still 10 m off in round 120.
+Of 21 fresh sound surveys with six neighbours, run for 80 rounds, none misled or broke `honest`, though one fell to a coverage of 90%. So I did not bring the hold back for proven anchors.
 
 ## What is left
 
