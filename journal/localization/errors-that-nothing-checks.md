@@ -1,6 +1,8 @@
 # Errors that nothing checks, and places at first sight
 
-Entry: R11, R12, R13, R14
+Entry: R12, R13, R14
+
+It narrows R11: its own case holds, but [a corner of `thin-dent` does not](#a-corner-that-escapes-the-floor).
 
 **Problem.** A region held only the layout that its mesh began in.
 
@@ -49,7 +51,25 @@ These include [growth in an early silence](../faults/growth-before-the-speed-is-
 
 `demo` maps in 14 rounds, where it took 13. The bytes are the same.
 
-**What is left.** Gaussian errors have no bound. By arithmetic, about 3 spans in a million bend by over 4.67 deviations.
+## A corner that escapes the floor
+
+**Still open.** Hidden blocked paths turn a corner of `thin-dent` by 8 to 13 m. One stake there has a mode of 1.3 m, which is too narrow for the floor, and an image of 3.5 m that is as far off. It misleads for up to 21 rounds running.
+That breaks `honest` in 2 of 4 draws, and in none of 4 on 0.10.0. There the corner is turned too, but the stake was 21 m wide for its first 80 rounds, probably by the wait on thin ground that proven receivers no longer have.
+
+I replayed other floors on the rows of five surveys. The figures are the share of usable rows that each keeps.
+
+| floor | three usual surveys | six neighbours | `thin-dent` | its rows that are outside and over 8 m off |
+| --- | --- | --- | --- | --- |
+| as it is | 1 | 1 | 1 | 127 |
+| 1.5 deviations of the image, everywhere | 1 | 0.40 | 0.82 | 86 |
+| a mode that is loose at 10 rounds stays so while its image is 1.5 times wider | 1 | 0.41 | 0.96 | 16 |
+| the same at 20 rounds, and twice as wide | 1 | 0.62 | 0.97 | 38 |
+
+The third is `benchmarks/tradeoffs/patches/loose-modes-stay-loose.patch`. With it, no stake misleads for over three rounds in either of those draws. I left it out, since it closes most sound ground with six neighbours, whose images are as vague as that corner's.
+
+## What else is left
+
+Gaussian errors have no bound. By arithmetic, about 3 spans in a million bend by over 4.67 deviations.
 The floor does not hold a district whose few links are all blocked, so [such layouts are refused](../planning/weak-joints-are-refused.md).
 
 **Tests.** `folded-district`, `test_bent_traverses.py`, `does_not_take_its_old_place_again`, and `a_first_image_is_not_published`.
