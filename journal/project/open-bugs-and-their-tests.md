@@ -58,6 +58,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K52 | false `opening` | `seldom_raises_the_whole_detector`, `at_the_edge_leave_no_gap`, `raise_no_opening` | |
 | K53's rest | false `cut` | none | |
 | K54 | false `lost` | `a_storm_names_no_stake` | |
+| new | stakes that are moved to the edges close a small survey | `the_old_range_list_of_a_stake` | |
 | K55 | false `moved` | `peers_are_moved_while_running` | |
 | K56 | few receivers | `no_more_doubt_than_many`, `on_one_link_still_counts`, `when_ranges_end`, `the_real_mesh` | |
 | K58 | heavy loss closes ground | `keeps_its_place_at_90_percent_loss` | a storm's district |
