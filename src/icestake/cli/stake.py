@@ -147,6 +147,8 @@ def _as_text(report: Mapping[str, Any], ids: Mapping[int, str]) -> str:
     lines.append(f"sent      {report['bytes_last_hour']:,} bytes in the last hour")
     if battery := report.get("battery"):
         lines.append(f"battery   {_battery_text(battery)}")
+    if problem := report.get("date_problem"):
+        lines.append(f"PROBLEM   with its receiver: {problem}")
     if not report.get("is_time_proven", True):
         lines.append("time      NOT PROVED: it takes no reading until a receiver's date reaches it")
     if report.get("is_unable"):

@@ -74,6 +74,7 @@ class Status:
             "address": f"{address(self._told.id):012x}",
             "t_s": self._clock.now_s() + self.lead_s,
             "is_time_proven": self.is_proven,
+            "date_problem": self._receiver and self._receiver.date_problem,
             "estimate": self._estimate and self._carried(self._estimate),
             "alarms": [{"about": f"{about:012x}", "kind": kind} for about, kind in sorted(self._alarms)],
             "devices": {role: problem or "working" for role, problem in problems.items()},
@@ -107,8 +108,7 @@ class Status:
             problems["altimeter"] = self._altimeter.problem
         if receiver:
             is_mute = timer_s - receiver.fixed_s > _MISSED_FIXES * self._told.sheet.gps.interval_s
-            problem = receiver.port.problem or receiver.problem or ("it has fallen silent" if is_mute else None)
-            problems["gps"] = problem or receiver.date_problem
+            problems["gps"] = receiver.port.problem or receiver.problem or ("it has fallen silent" if is_mute else None)
         return problems
 
     def _carried(self, estimate: Estimate) -> dict[str, Any]:
