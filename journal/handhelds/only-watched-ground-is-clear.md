@@ -30,6 +30,9 @@ A stake that was told of its planting is exempt. So is the survey's first hour, 
 
 **Cost.** A wipe of all stakes blanks every handheld for a day, and not for about 110 rounds.
 
+The tests of remembered bars switch this rule off, or a blank map would pass them. That showed two faults. Stakes with no place had told a handheld of their open links only as they restarted, which a gap no longer makes them do. They now give a word in each edition.
+The other is open: a receiver took a gap of 3 m for 20 m a day, and inherited that bound through a restart. Regions then grew by 120 m a day, and no stake could vouch. 0.10.0 raised the same alarm, and recovered in four draws of four; now none does. It came before these changes, and I did not find the commit.
+
 ## Slow and slipping cracks (R36 to R38)
 
 [One stake's links can do little better](../crevasses/cracks-below-the-least-rate.md). With hourly results, a crevasse of 8 cm a day was listed on day 3.0, and barred by radio on day 7.6. So handhelds load the office's bars.

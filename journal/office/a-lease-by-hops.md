@@ -22,3 +22,8 @@ So it is an hour within five hops on mains, and still 2.5 hours from 35 hops on,
 **Not measured:** a gateway of 2,000 stakes, whose renewals now take 24,000 bytes an hour.
 
 **Test.** `nothing_arrives_from_its_banks`.
+
+## What a short lease needs of the budget
+
+When a neighbour returns, the ledger fills every frame for about 25 rounds. A cleared alarm then came half an hour late in 6 of 8 draws, where 0.10.0 had 1, and renewals waited as long. It was so before the renewals were doubled, which I first blamed.
+Reports were lent 6% of the refill only while the mesh was busy. They now have it whenever the survey is saving for a frame, and none of 8 draws is late.

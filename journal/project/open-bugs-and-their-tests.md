@@ -54,6 +54,8 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K42 | a block that slipped | `widens_too_and_reopens` | |
 | K48 | a moving handheld | `on_a_snowmobile` | |
 | K49, K50 | a handheld shows little | `a_hectare_is_clear_beside`, `a_gap_that_ends_all_ranging` | |
+| new | a gap passes for speed, through a restart | `whose_district_was_wiped` | |
+| new | a closed gap stays barred; stakes replanted beyond the edges | `closed_while_its_banks_were_wiped`, `has_one_link_left` | |
 | K51, K151 | handhelds and inspections; stored outlines | none | |
 | K52 | false `opening` | `seldom_raises_the_whole_detector`, `at_the_edge_leave_no_gap`, `raise_no_opening` | |
 | K53's rest | false `cut` | none | |

@@ -176,7 +176,13 @@ SLOW_TO_RETURN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="o
 def restarted(tmp_path_factory):
     surge = {"kind": "surge", "start_s": 6 * HOUR_S, "duration_s": 24 * HOUR_S, "factor": 3, "select": EAST}
     folder = partial(tmp_path_factory.mktemp, "restarted")
-    return cache(lambda how: Glacier(folder(), 96, [surge, *RESTARTS[how]], speed=1, round_s=600))
+
+    @cache
+    def glacier(how):
+        with patch.object(Amnesia, "could_hide_gap", return_value=False):  # it would end just as the run does
+            return Glacier(folder(), 96, [surge, *RESTARTS[how]], speed=1, round_s=600)
+
+    return glacier
 
 
 @pytest.mark.parametrize("how", RESTARTS)
