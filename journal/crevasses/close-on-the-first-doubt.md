@@ -57,3 +57,14 @@ The rule is gone all the same, for layouts in which every stake that is heard ca
 | bytes an hour, in one calm run | 2,736 | 3,339 |
 
 The false alarms came only while real ones were being asked about. I did not trace them. Since those runs, only the backbone watches, which should lower both costs.
+
+## All together
+
+The scoreboard, on one fresh seed (71), before and after these changes, [the repeated news](../faults/news-was-too-scarce-under-heavy-loss.md) and [the handhelds' rules](../handhelds/only-watched-ground-is-clear.md).
+
+| ground | open share | clear share | a handheld's | bytes an hour |
+| --- | --- | --- | --- | --- |
+| `demo` | 0.886, 0.890 | 0.845, 0.844 | 0.035, 0.057 | 8,218, 8,177 |
+| `heavy-loss` | 0.856, 0.850 | 0.800, 0.785 | 0.038, **0** | 8,401, 8,410 |
+| `colliding-crowd` | 0.804, 0.782 | 0.515, 0.453 | | 5,950, 6,130 |
+| `stakes-moved` | 0.955, 0.954 | 0.848, 0.856 | | 4,374, 4,667 |
