@@ -21,7 +21,8 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K146's rest | the office closes | `no_map_of_real_stakes`, `goes_by_a_longer_range_again` | |
 | K11, K12's rest | a slow or slipping crack, on a handheld without the office's bars | none | |
 | K14's rest | a running move on batteries that collide | `are_off_the_map_as_soon` | two or three rounds on mains |
-| new | a wipe just after a gap, a day later and without the office's bars | none | |
+| new | a wipe just after a gap, a day later and without the office's bars | `a_running_handheld_keeps_a_gap` | |
+| new | a gap before the first fix | `without_places_drew` | the central map |
 | K13 | restarts behind an outage | none | |
 | H17 | blocked paths turn a thin corner | `a_corner_that_blocked_paths_have_turned` | |
 | K16 to K19's rest | offsets of receivers that [no mark has proven](../receivers/marks.md), or of under 4 m | `until_sound_receivers_are_heard` | all but a late sound receiver |
@@ -55,7 +56,7 @@ Names are shortened to a part that `pytest -k` finds. Where a bug has several pa
 | K48 | a moving handheld | `on_a_snowmobile` | |
 | K49, K50 | a handheld shows little | `a_hectare_is_clear_beside`, `a_gap_that_ends_all_ranging` | |
 | new | a gap passes for speed, through a restart | `whose_district_was_wiped` | |
-| new | a closed gap stays barred; stakes replanted beyond the edges | `closed_while_its_banks_were_wiped`, `has_one_link_left` | |
+| new | a closed gap stays barred | `closed_while_its_banks_were_wiped` | |
 | K51, K151 | handhelds and inspections; stored outlines | none | |
 | K52 | false `opening` | `seldom_raises_the_whole_detector`, `at_the_edge_leave_no_gap`, `raise_no_opening` | |
 | K53's rest | false `cut` | none | |

@@ -22,9 +22,13 @@ def test_a_new_handheld_bars_a_gap_whose_district_was_wiped_while_all_other_stak
 
 
 @pytest.mark.usefixtures("vouching_after_wipes")
-def test_a_bar_that_stakes_without_places_drew_outlives_their_disks(tmp_path, monkeypatch):
-    """No receiver has a fix until the wipe. Their time is taken as proven, or stakes would take no readings."""
-    monkeypatch.setattr(Timekeeper, "may_date", True)
+@pytest.mark.parametrize("is_proven", [True, False], ids=["if their time were proven", "as they are"])
+def test_a_bar_that_stakes_without_places_drew_outlives_their_disks(tmp_path, monkeypatch, request, is_proven):
+    """No receiver has a fix until the wipe."""
+    if is_proven:
+        monkeypatch.setattr(Timekeeper, "may_date", True)
+    else:
+        expect_failure(request, "stakes take no readings before the first fix, so no range is from before the gap")
     faults = [
         {"kind": "gps_outage", "start_s": 0, "duration_s": 2.5 * HOUR_S, "select": {"all": True}},
         move([3, 0], hour=1),
@@ -43,7 +47,13 @@ def test_a_restart_of_all_does_not_spread_a_dead_stakes_bar(tmp_path):
     assert not after.intersects(shapely.Point(200, 87).buffer(20))
 
 
-def test_a_running_handheld_keeps_a_gap_whose_banks_are_wiped_before_they_have_places_again(tmp_path):
+@pytest.mark.parametrize("is_later", [False, True], ids=["that day", "as a day later"])
+def test_a_running_handheld_keeps_a_gap_whose_banks_are_wiped_before_they_have_places_again(
+    tmp_path, request, is_later
+):
+    if is_later:
+        request.getfixturevalue("vouching_after_wipes")
+        expect_failure(request, "the banks lost their places before they had marked all of the gap")
     glacier = Glacier(tmp_path, 3.5, [move([5, 0], hour=1.5), crash(1.75, "empty", BANKS)], seed=3, columns=7)
     assert not any(clear.intersection(LINE).length for clear in glacier.clear(1.75))
 
