@@ -55,6 +55,7 @@ Where frames collide, the map and the uplink may each also fill at most a tenth 
 | their open shares | 0.927 and 0.909 | 0.929 and 0.909 |
 
 The cut's second run includes other changes of this release, one of which delayed its first map by 28 rounds. The runs of 250 differ in the table alone. Every handheld was safe.
+On a later tree the cut ran to its end: 99.6% were usable 90 rounds after the storm, against 81% on 0.10.0.
 
 On 600 stakes with `frostmark-field`'s hardware, a storm and a lossy fringe, 98.5% were usable at the end with two handhelds and two gateways, and 97.3% without. The open shares were 0.878 and 0.868, and no stake restarted. **Those handhelds showed no ground at all.** That survey is short of bytes in most rounds, so the lease's pulses take what is left.
 
