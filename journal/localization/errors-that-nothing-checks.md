@@ -67,6 +67,9 @@ I replayed other floors on the rows of five surveys. The figures are the share o
 
 The third is `benchmarks/tradeoffs/patches/loose-modes-stay-loose.patch`. With it, no stake misleads for over three rounds in either of those draws. I left it out, since it closes most sound ground with six neighbours, whose images are as vague as that corner's.
 
+It was then tried whole, on the guess that keeping 0.41 of the rows would only put thin ground back where 0.10.0 had it. All four draws of `thin-dent` held. But on seeds 51 and 52 the open share of
+`six-neighbours` fell from 0.324 to 0.023, where 0.10.0 has about 0.12, and the median reach rose from 4.3 m to 36 m. That closes such ground outright, so it stays out.
+
 ## What else is left
 
 Gaussian errors have no bound. By arithmetic, about 3 spans in a million bend by over 4.67 deviations.
