@@ -37,7 +37,7 @@ class Record:
         self.columns = {name: table[name].to_numpy()[order] for name in NUMBERS}
         self.t_s, self.next_s = self.columns["t_s"], table["next_s"].to_numpy()[order]
         lobes = pc.list_value_length(table["region"]).to_numpy()
-        self.lobes, self._first = lobes[order], (np.cumsum(lobes) - lobes)[order]
+        self.lobes, self.first = lobes[order], (np.cumsum(lobes) - lobes)[order]
         flat = pc.list_flatten(table["region"])
         self.ellipses = np.column_stack([pc.struct_field(flat, name).to_numpy() for name in ELLIPSE])
         self.starts = np.searchsorted(self.stake, np.arange(len(truth.ids) + 1))
@@ -59,7 +59,7 @@ class Record:
     def regions(self, rows: np.ndarray, t_s: np.ndarray | float) -> np.ndarray:
         """(rows, lobes, 5), carried forward to `t_s`. A short list repeats its last ellipse."""
         lobes, dt = self.lobes[rows, None], t_s - self.t_s[rows]
-        regions = self.ellipses[self._first[rows, None] + np.minimum(np.arange(lobes.max(initial=1)), lobes - 1)]
+        regions = self.ellipses[self.first[rows, None] + np.minimum(np.arange(lobes.max(initial=1)), lobes - 1)]
         for place, rate in enumerate(("vx", "vy")):
             regions[:, :, place] += (self.columns[rate][rows] * dt)[:, None]
         regions[:, :, 2:4] += self.grown_m(rows, dt)[:, None, None]
@@ -113,13 +113,14 @@ def _flat_s(record: Record) -> np.ndarray:
 def _oldest_s(record: Record) -> np.ndarray:
     """The most that each row's age may be: the time since planting, unless the stake's clock has been wrong.
 
-    A restart allows for any downtime, until the stake has once known its age again.
+    A restart allows for any downtime, until the stake has once known its age again, or has a usable place.
     A timer may run fast by the stated drift, and the stake allows twice that again, in case it ran slow.
     """
     truth, stake = record.truth, record.stake
     planted_s = (record.t_s - truth.planted_s[stake]) * (1 + 1e-6 * truth.radio["clock_drift_ppm"]) ** 3
     is_excused = truth.struck(("clock",), stake, 0, record.t_s)
-    known_s = np.where(record.columns["age_s"] <= planted_s + 0.01, record.t_s, np.inf)
+    is_placed = (record.lobes == 1) & (record.ellipses[record.first, 2:4].max(axis=1) <= 5)
+    known_s = np.where(is_placed | (record.columns["age_s"] <= planted_s + 0.01), record.t_s, np.inf)
     for fault in truth.of_kind("crash", "move"):
         since = fault.stakes[stake] & (record.t_s >= fault.start_s)
         until_s = np.full(len(truth.ids), np.inf)

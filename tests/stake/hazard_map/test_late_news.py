@@ -119,7 +119,9 @@ def test_a_listener_of_a_crowd_that_restarts_as_it_falls_silent_is_off_the_map_i
     team = [{"id": "team", "at_s": 70 * ROUND_S, "x": 20, "y": 20}]
     run_sim(make(tmp_path, stakes, {}, duration_s=138 * ROUND_S, fault=faults, handheld=team), tmp_path / "run", 1)
     judged = check_runs(tmp_path / "run", central=False).handhelds
-    assert judged["awaiting_news"] > 0 == judged["unsafe"]
+    if judged["unsafe"]:
+        pytest.fail("unsafe ground was shown as clear, which no rate excuses")
+    assert judged["awaiting_news"] > 0
 
 
 def test_a_stake_that_is_moved_among_settling_neighbours_is_soon_off_the_map(tmp_path):
