@@ -1,6 +1,8 @@
 # Faint lines were listed as measured, too narrow, or too long
 
-Entry: R42, office-12, user-5
+Entry: office-12, user-5
+
+[Settled only in part](../checking/a-second-reading-of-the-tests-after-0.10.0.md#rows-that-are-not-wholly-settled): R42
 
 It narrows R39.
 

@@ -1,6 +1,8 @@
 # Live altimeters by default
 
-Entry: R46, known-30
+Entry: R46
+
+[Settled only in part](../checking/a-second-reading-of-the-tests-after-0.10.0.md#rows-that-are-not-wholly-settled): known-30
 
 **Problem.** Fixed altitudes needed two monitors, one for [travel](stale-altitudes.md) and one for [sinking](ice-that-sinks.md). They had 251 lines, a record on the air and two slots on disk.
 They closed every survey on a slope after 30 m of travel, and closed a block that had really slipped. Yet they missed a slab that tilts about its receivers, since no range or fix changes there.

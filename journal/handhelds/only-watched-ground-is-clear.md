@@ -1,6 +1,8 @@
 # A handheld showed ground that nobody was watching
 
-Entry: R25, R27, R28, R37, R38
+Entry: R27, R28
+
+[Settled only in part](../checking/a-second-reading-of-the-tests-after-0.10.0.md#rows-that-are-not-wholly-settled): R25, R37, R38
 
 These are the simplest ways that I found to close such ground. R24 stays open. So do R36 by radio alone, and R23 from the second day on.
 

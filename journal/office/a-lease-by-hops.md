@@ -1,6 +1,6 @@
 # The office's lease follows the trip
 
-Entry: R22
+[Settled only in part](../checking/a-second-reading-of-the-tests-after-0.10.0.md#rows-that-are-not-wholly-settled): R22
 
 **Problem.** If nothing arrived from a gap's banks, the office showed it as clear for 2.5 hours, even beside a gateway. The plan was one hour for all, with twice the renewals.
 

@@ -1,6 +1,8 @@
 # Inputs that nothing checked
 
-Entry: R45, R48, R49, R50, D30, user-4, outside-14, public-34
+Entry: R45, R48, R50, D30, user-4, outside-14, public-34
+
+[Settled only in part](../checking/a-second-reading-of-the-tests-after-0.10.0.md#rows-that-are-not-wholly-settled): R49
 
 **Found by** independent testers and readers (models). Each input was accepted, and then gave a wrong answer or a promise that could not be kept.
 

@@ -1,6 +1,8 @@
 # Weak joints are refused
 
-Entry: R15, R16
+Entry: R15
+
+[Settled only in part](../checking/a-second-reading-of-the-tests-after-0.10.0.md#rows-that-are-not-wholly-settled): R16
 
 **Problem.** If one obstacle blocks all of a district's few links, their ranges are those of a district that stands further off. A receiver on few links can hide a blocked path in the same way, and moves its district by 5 to 10 m.
 No stake can see either. [The floor under regions](../localization/errors-that-nothing-checks.md) did not hold the test's 16 stakes on six links that were each 6 m too long.

@@ -1,6 +1,8 @@
 # A mark checks each receiver
 
-Entry: R1, R2, R3, R4, R6, R7, R8, R9, R10, claim-1
+Entry: R3, R8, R10, claim-1
+
+[Settled only in part](../checking/a-second-reading-of-the-tests-after-0.10.0.md#rows-that-are-not-wholly-settled): R1, R2, R4, R6, R7, R9
 
 These are settled for receivers that a mark has proven. What is left for the others is at the end.
 

@@ -3,9 +3,10 @@
 from icestake.world.scenario import load_scenario
 from tests.open_bugs.marks import expect_failure
 from tests.stake.bootstrap.test_neck import mirrored, spur_net
-from tests.stake.net import grid
+from tests.stake.net import Net, grid
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_awkward_ground import CASES
+from tests.stake.surveys.test_known_misses import block
 from tests.stake.surveys.test_stake_in_the_sim import judged
 
 
@@ -47,3 +48,11 @@ def test_a_corner_that_blocked_paths_have_turned_misleads_nobody(tmp_path, reque
     assert report.scores.covered.mean(axis=1).min() >= 0.9 and report.scores.misleading.sum(axis=1).max() <= 1
     expect_failure(request, "one stake's links all fit a place that is 11 m off")
     assert report.promises["honest"].holds
+
+
+def test_regions_hold_in_a_district_whose_few_links_are_all_blocked(request):
+    district = {f"far {name}": place + 210 for name, place in grid().items()}
+    net = block(Net(grid() | district), set(grid()), set(district), 6.0).run(60)
+    assert all(map(net.covered, grid()))
+    expect_failure(request, "no spare link exposes the error, and regions do not allow for it")
+    assert all(map(net.covered, district))
