@@ -40,6 +40,12 @@ def test_every_command_that_is_printed_exists_with_its_options(page):
         assert set(re.findall(r"(?<![\w-])--[\w-]+", rest)) <= known, name + rest
 
 
+def test_every_test_that_the_known_issues_name_exists():
+    named = set(re.findall(r"`(test_\w+)`", (ROOT / "docs" / "known-issues.md").read_text()))
+    sources = "\n".join(path.read_text() for path in (ROOT / "tests").rglob("test_*.py"))
+    assert named and not named - set(re.findall(r"^def (test_\w+)\(", sources, re.M))
+
+
 def test_the_help_gives_every_command_a_reader():
     assert set(main.list_commands(click.Context(main))) <= {name for names in READERS.values() for name in names}
 

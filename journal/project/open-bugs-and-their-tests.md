@@ -6,75 +6,64 @@
 The list of 0.9.0 left out over twenty faults that were not fixed, and called others limits. An independent tester (a model) found that, and they are back.
 New tests are in `tests/open_bugs/`. Each asserts what still holds, and only then expects the failure, strictly. Most force their trigger, so that a new draw does not flip them.
 
-## The open bugs and their tests
+## Where each bug is listed
 
-Names are shortened to a part that `pytest -k` finds. Where a bug has several parts, its test shows the worst, and the last column names what it leaves out.
+[The known issues](../../docs/known-issues.md) name each bug and its test. This file once had a second table of them, which drifted: it named a test that had been renamed, and several that had lost their marks.
+So the page is now the only list, and `tests/test_manual.py` checks that its tests exist. Other entries of the journal cite the rows below.
 
-| row | bug | test | not shown |
-| --- | --- | --- | --- |
-| K110's rest | a drive that spoils more, under `run` | `test_copies` | |
-| K101's rest | a late refill of all neighbours | `though_its_links_have_got_worse` | |
-| new | a late submission behind refills; slow reopening after a wipe | `a_flood_of_submissions_is_refused`, `a_pile_on_fast_ice`, both in `rates.toml` | |
-| K4 | gaps in ice that shrinks | `between_them_shrinks_as_much` | 1 to 2 m in rough ice |
-| K6's rest | a late `cut` at 80% loss, or on batteries | none | |
-| K8's, K111's rest | the office's lease far from a gateway | none | |
-| K146's rest | the office closes | `no_map_of_real_stakes`, `goes_by_a_longer_range_again` | |
-| K11, K12's rest | a slow or slipping crack, on a handheld without the office's bars | none | |
-| K14's rest | a running move on batteries that collide | `are_off_the_map_as_soon` | two or three rounds on mains |
-| new | a wipe just after a gap, a day later and without the office's bars | `a_running_handheld_keeps_a_gap` | |
-| new | a gap before the first fix | `without_places_drew` | the central map |
-| K13 | restarts behind an outage | none | |
-| H17 | blocked paths turn a thin corner | `a_corner_that_blocked_paths_have_turned` | |
-| K16 to K19's rest | offsets of receivers that [no mark has proven](../receivers/marks.md), or of under 4 m | `until_sound_receivers_are_heard` | all but a late sound receiver |
-| K20's rest | under ten stakes on few links | none | |
-| known-202's rest | ice outruns its bound before the fixes show it | `switched_off_before_the_fixes` | stakes that lag while they run |
-| new | sound ground closes in an outage of GPS | `though_an_outage_of_gps_goes_on` | |
-| new | a narrow gap closes stakes | `carries_receivers_along` | |
-| K23 | late `moved` | `on_few_links_is_named` | |
-| new | first lobes on a very scarce radio | none, since every change to the traffic moved it to another draw of `small frames and budget` | |
-| new | a restart in the first hour repays too long | `closes_the_ground_for_20_rounds_at_most` | |
-| P94 | an age that errs old | `not_much_too_old` | |
-| new | a falling epoch | `test_lost_disk_and_clock` | |
-| K27's rest | false crevasses at brinks, at surges' edges and behind groups at the edge | none | |
-| K24 | no `lost` for five that vanish together | none | |
-| K124 | a host without its folder | `a_replacement_repeats_no_row` | |
-| K127's rest | a mistyped position on the ice | none | |
-| X11 | late acknowledgements | `at_70_percent_loss_submissions` | |
-| K33, K133 | a stolen secret | `though_its_only_beacon_lies` | |
-| K35, K136 | nothing is encrypted | `a_listener_cannot_read` | unauthenticated ranging |
-| K29 | a season's storm | none | |
-| K129's rest | a log's three copies only grow | `a_collection_frees_room` | |
-| K130's rest | an I/O error as disks are copied | none | |
-| K37, K39, K40, K41 | `recovery` | `test_recovery_misses`, `of_instruments_too`, `with_live_altimeters_such_ground`, `flat_batteries_and_ages_that_err_old` | |
-| K38, K141 | `recovery` at full size | none | |
-| K46 | a field of crevasses | `a_field_of_crevasses_is_found` | |
-| K139 | batteries miss the season | `would_last_a_season` | |
-| K140 | a gateway's capacity | none | |
-| K47, K142 | missed targets | `under_four_mib` | all but memory |
-| new | [bytes after a storm](../faults/bytes-in-the-second-hour-after-a-storm.md) | none | its test passes since a redraw |
-| K42 | a block that slipped | `widens_too_and_reopens` | |
-| K48 | a moving handheld | `on_a_snowmobile` | |
-| K49, K50 | a handheld shows little | `a_hectare_is_clear_beside`, `a_gap_that_ends_all_ranging` | |
-| new | a gap passes for speed, through a restart | `whose_district_was_wiped` | |
-| new | a closed gap stays barred | `closed_while_its_banks_were_wiped` | |
-| K51, K151 | handhelds and inspections; stored outlines | none | |
-| K52 | false `opening` | `seldom_raises_the_whole_detector`, `at_the_edge_leave_no_gap`, `raise_no_opening` | |
-| K53's rest | false `cut` | none | |
-| K54 | false `lost` | `a_storm_names_no_stake` | |
-| new | stakes that are moved to the edges close a small survey | `the_old_range_list_of_a_stake` | |
-| K55 | false `moved` | `peers_are_moved_while_running` | |
-| K56 | few receivers | `no_more_doubt_than_many`, `on_one_link_still_counts`, `when_ranges_end`, `the_real_mesh` | |
-| K58 | heavy loss closes ground | `keeps_its_place_at_90_percent_loss` | a storm's district |
-| K61 | shear and surges | `after_their_ice_slipped`, `a_frozen_receiver_is_named`, `dies_before_a_surge` | hourly rounds, whose case passes since a redraw |
-| K59, K145 | slow reopening | `with_a_tight_net` | a change of settings, whose case passes since a redraw |
-| K60 | radios that come right | `wrong_from_the_start_and_came_right` | |
-| K62 | scarce radios | `on_800_bytes_an_hour`, `an_unusual_data_sheet`, `short_of_bytes_keeps`, `budget_is_lean` | |
-| K63 | loose lobes | `a_ridge_keeps_both_images` | |
-| new | keys wait after a `chmod` of stopped hosts | `after_a_chmod_and_a_reboot_of_all` | |
-| new | no places after a lone host restarts | `one_off_field_log` | |
-| K143 | all keys wait | `one_host_of_twelve_does_not_survive` | 1,000 hosts |
-| K144, K147 | refusals that never end | `a_record_opens_again`, `no_doubt_after_two_machines`, `a_folder_that_was_restored` | `acks/` of 0.9.0 |
-| K148, K150 | late submissions | `six_submissions_in_20_rounds` | an overloaded host |
+| row | its name on that page |
+| --- | --- |
+| K101 | Late refills |
+| K110 | A power cut that spoils the drive |
+| K4 | A gap of 1 to 2 m late in a season; A field of gaps in ice that shrinks |
+| K6 | A late `cut` |
+| K8, K111 | The office's map lags by its lease |
+| K11, K12 | A handheld bars a slow crevasse late; A slipping crack outruns a handheld's bar |
+| K13 | A handheld is late with restarts behind an outage |
+| K14 | A moved stake stays on a handheld's clear ground |
+| H17 | Blocked paths turn a corner |
+| K16 to K19 | A small offset passes the marks, and the three entries after it |
+| K20 | One obstacle blocks all of a group's links |
+| K23 | A moved group is named late |
+| known-202 | Ice outruns the speed bound |
+| P94 | An age is a year too old after a restart |
+| K24 | Stakes that vanish together are not `lost` |
+| K27 | Ice that stretches is listed as a crevasse |
+| K124 | A replacement repeats rows |
+| K127 | A mistyped position passes |
+| K35, K136 | Nothing is encrypted; Ranging is not authenticated |
+| K33, K133 | One stolen stake gives away the secret |
+| K129 | Hosts' logs only grow |
+| K130 | I/O errors end a host |
+| K37, K39 to K42 | Small surveys miss `recovery` |
+| K38, K141 | Large runs have missed `recovery` |
+| K29 | False `moved` alarms closed a season |
+| X11 | Late acknowledgements under heavy loss |
+| K46 | A field of crevasses is not listed |
+| K139 | Batteries miss the season |
+| K140 | One gateway cannot serve 2,000 stakes |
+| K47, K142 | A stake's process takes too much memory |
+| K48 | A fast handheld goes blank |
+| K49, K50 | A handheld shows little of the clear ground |
+| K51 | Handhelds are not told of inspections |
+| K146 | News jams the way to a gateway; The office keeps a shortened range |
+| K52 to K55 | The four kinds of false alarms |
+| K56 | Few receivers close the ground |
+| K58 | Heavy loss passes for a cut; No route out of a storm |
+| K59, K145 | Slow reopening after a mass restart |
+| K60 | Radios that come right keep their ground closed |
+| K61 | Shear and surges close ground |
+| K62 | Scarce radios map slowly |
+| K63 | A spur has loose lobes |
+| K143 | New keys wait after a power cut |
+| K144, K147 | A damaged part stops the tools, and the two entries after it |
+| K148, K150 | A replaced host's stakes defer submissions; An overloaded host closes its ground |
+| K151 | An upgrade refuses some older inputs |
+
+## Bugs that have lost their tests
+
+- The first lobes on a very scarce radio have none, since every change to the traffic moved them to another draw of `small frames and budget`.
+- The cases of [bytes after a storm](../faults/bytes-in-the-second-hour-after-a-storm.md), of shear with hourly rounds and of a change of settings each pass since a redraw, though no fix was aimed at them.
 
 ## Cases that did not show their bug
 
