@@ -32,6 +32,8 @@ Both are in `test_remembered_hazards.py`. Both are now expected failures with kn
 | `a_running_handheld_keeps_a_gap` | It passed only because wiped stakes now give no ground for a day. | With that rule off, as a day later, 90 m on its own seed, and 22, 0 and 0 m on three others. | 0 on all four |
 | `stakes_without_places_drew` | It was patched so that stakes take readings without a proved time. | Without the patch, 219 m on the central map, and 202 m on the handheld once that rule is off. | 0 and 0 |
 
+The second was later [fixed but for a survey's first 30 rounds](../clocks/a-vigil-until-the-proof.md).
+
 ## Rates
 
 The mechanism is sound, but it sees a breach only in a run that the test hands to `check`. Tests on a bench, and tests that look at a map themselves, have no such guard.

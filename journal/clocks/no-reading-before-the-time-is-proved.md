@@ -35,7 +35,7 @@ Two other ways were not built. Storing readings under a provisional date would l
 
 ## What it costs elsewhere
 
-- A part that hears no receiver takes no readings, and no submissions. After 20 rounds a waiting client is told why. At a first boot such a part has no place either, but after a restart of all its stakes it could have gone on watching its links.
+- A part that hears no receiver takes no readings, and no submissions. After 20 rounds a waiting client is told why. At a first boot such a part has no place either, but after a restart of all its stakes it could have gone on watching its links. That hid gaps, so such stakes now [keep a vigil](a-vigil-until-the-proof.md).
 - A field log's rows wait too. A row that a newer one replaces meanwhile is never taken.
 - A restart of all waits about a round longer, for the receivers' first fixes.
 - Receivers must send `RMC`, and `air` now does.

@@ -52,6 +52,7 @@ from icestake.stake.schedule.ranging import Ranger
 from icestake.stake.schedule.scheduler import Speaker
 from icestake.stake.schedule.timetable import Timetable, has_windows, takes_turns
 from icestake.stake.schedule.turns import part_of
+from icestake.stake.schedule.vigil import OVERDUE_ROUNDS, Vigil
 
 SEEKING_ROUNDS = 90  # on a battery. Any stake that has a place to find has found it by then
 PROOF_ROUNDS = 20  # two fixes' worth. A client whose submission has waited so long after a boot is told why
@@ -102,6 +103,7 @@ class Incarnation:
         self.neighbours = neighbours = Neighbours(own, altitude, model)
         self._crowd = Crowd(neighbours, ledger, opens_all=has_windows(model))
         self._ranger = Ranger(neighbours, ledger, budget, self._speaker, model, config.replayed)
+        self._vigil = Vigil(neighbours, ledger.means, budget, self._speaker, model)
         mark = config.mark if config.mark and config.mark.t_s > self._moved_s else None
         self.anchors = anchors = Anchors(neighbours, outbox, model, first_frame_id, mark)
         self._failure_detector = FailureDetector(
@@ -222,7 +224,13 @@ class Incarnation:
         if self._mapper.lease.is_held(now_s):
             self._ranger.probe_too(self._mapper.to_range(now_s), now_s)
         is_ready = self._timetable.is_ready if self._timetable else None
-        return self._ranger.choose(now_s, self._framer.has_gps, clock.may_date, is_ready)
+        chosen = self._ranger.choose(now_s, self._framer.has_gps, clock.may_date, is_ready)
+        return self._vigil.choose(now_s, is_ready) if self._keeps_vigil else chosen
+
+    @property
+    def _keeps_vigil(self) -> bool:
+        """Never for a field log, whose rows come once and must become readings."""
+        return not (self._clock.is_proven or self._model.replayed) and self.neighbours.round > OVERDUE_ROUNDS
 
     def speak(self, ranges_m: Sequence[float | None]) -> Output:
         now_s, gear = self._now_s, self._gear
@@ -256,6 +264,8 @@ class Incarnation:
             gear.stay_up()
         self._ranger.is_pulsing = gear.is_pulsing
         self._errand_s = min(self.ledger.due_s, math.inf if self._is_on_battery else self._ranger.wake_s(now_s))
+        if self._keeps_vigil and not self._is_on_battery:
+            self._errand_s = min([self._errand_s, *(due_s for due_s, _ in self._vigil.upcoming(now_s))])
         if self._reception.missed is not None or self.displacement.is_in_doubt:
             gear.stir(AWAKE)
         elif self._budget.is_overdue or (self._unranged.to_probe and not self._is_on_battery):
@@ -268,6 +278,8 @@ class Incarnation:
 
     def keep_appointment(self, address: int) -> list[int]:
         """Begins a wake that is only for one link. `leave_appointment` ends it."""
+        if self._keeps_vigil:
+            return self._vigil.keep_appointment(self._clock.now_s, address)
         tries = self._unranged.tries_wanted(address, address in self._failure_detector.to_range())
         return self._ranger.keep_appointment(self._clock.now_s, address, tries)
 
@@ -282,6 +294,9 @@ class Incarnation:
         return Output([], self._clock.vouch(self._publisher.carry(now_s)), [], [], relay_on=self._mapper.relay_on)
 
     def _take_ranges(self, now_s: float, ranges_m: Sequence[float | None]) -> None:
+        if self._keeps_vigil:
+            self._mapper.take(self._vigil.take(now_s, ranges_m), now_s)
+            ranges_m = ()
         has_readings = self._ranger.take(now_s, ranges_m, self._reception.seat)
         self.displacement.take(now_s, self._ranger.results)
         asked, read = self._ranger.exchanges
@@ -354,6 +369,9 @@ class Incarnation:
         return bool(self.belief.modes)
 
     def to_range(self) -> list[tuple[float, int]]:
+        if self._keeps_vigil:
+            self._ranger.release_bytes()
+            return self._vigil.upcoming(self._clock.now_s)
         return self._ranger.upcoming(self._clock.now_s) if self._clock.may_date else []
 
     def _follow_failed_exchanges(self, now_s: float) -> None:

@@ -4,7 +4,6 @@ import pytest
 import shapely
 
 from icestake.field.survey import Survey
-from icestake.stake.clock.timekeeper import Timekeeper
 from tests.open_bugs.marks import expect_failure
 from tests.stake.hazard_map.test_cracks import BANKS, HOUR_S, LINE, Glacier, crash, move
 
@@ -22,13 +21,8 @@ def test_a_new_handheld_bars_a_gap_whose_district_was_wiped_while_all_other_stak
 
 
 @pytest.mark.usefixtures("vouching_after_wipes")
-@pytest.mark.parametrize("is_proven", [True, False], ids=["if their time were proven", "as they are"])
-def test_a_bar_that_stakes_without_places_drew_outlives_their_disks(tmp_path, monkeypatch, request, is_proven):
+def test_a_bar_that_stakes_without_places_drew_outlives_their_disks(tmp_path):
     """No receiver has a fix until the wipe."""
-    if is_proven:
-        monkeypatch.setattr(Timekeeper, "may_date", True)
-    else:
-        expect_failure(request, "stakes take no readings before the first fix, so no range is from before the gap")
     faults = [
         {"kind": "gps_outage", "start_s": 0, "duration_s": 2.5 * HOUR_S, "select": {"all": True}},
         move([3, 0], hour=1),
@@ -37,6 +31,7 @@ def test_a_bar_that_stakes_without_places_drew_outlives_their_disks(tmp_path, mo
     glacier = Glacier(tmp_path, 5, faults)
     assert any(each["t_s"] < 2 * HOUR_S for each in glacier.raised) and glacier.clear(4)[-1].area
     assert not any(clear.intersection(LINE).length for clear in glacier.clear(2))
+    assert not Survey([glacier.run]).at().ground().clear.intersection(LINE).length
 
 
 def test_a_restart_of_all_does_not_spread_a_dead_stakes_bar(tmp_path):

@@ -234,10 +234,13 @@ class Ranger:
             self._held_bytes = min(APPOINTMENTS * self._model.sheet.ranging.question_bytes, budget.available)
             budget.spend(self._held_bytes)
 
-    def upcoming(self, now_s: float) -> list[tuple[float, int]]:
-        """From when it wants a range to each address. Any link will do for the watch."""
+    def release_bytes(self) -> None:
         self._budget.refund(self._held_bytes)
         self._held_bytes = 0
+
+    def upcoming(self, now_s: float) -> list[tuple[float, int]]:
+        """From when it wants a range to each address. Any link will do for the watch."""
+        self.release_bytes()
         if self._budget.available < self._model.sheet.ranging.question_bytes:
             return []
         due, watch_s = self._due(self._neighbours.present(now_s), now_s)[0], self._result_s + self._watch_s

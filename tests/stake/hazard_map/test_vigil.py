@@ -1,0 +1,51 @@
+"""Stakes find a gap while the proof of their time is overdue, and still date no reading."""
+
+import pytest
+
+from icestake.field.survey import Survey
+from icestake.record.check import check_runs
+from tests.open_bugs.marks import expect_failure
+from tests.stake.hazard_map.test_cracks import HOUR_S, LINE, Glacier, crash, move
+
+EVERYONE, FIXES_S = {"all": True}, 2 * HOUR_S
+
+
+def no_fixes(from_h):
+    return {
+        "kind": "gps_outage",
+        "start_s": from_h * HOUR_S,
+        "duration_s": FIXES_S - from_h * HOUR_S,
+        "select": EVERYONE,
+    }
+
+
+@pytest.mark.parametrize(
+    ("faults", "keys"),
+    [
+        ([no_fixes(0), {"kind": "clock", "start_s": 0, "step_s": HOUR_S, "select": EVERYONE}], {}),
+        ([no_fixes(0)], {"power": {}, "radio": {"collisions": True}}),
+        ([no_fixes(0.25), crash(0.3, "keep", EVERYONE)], {}),
+    ],
+    ids=["clocks an hour ahead", "batteries and collisions", "after a restart of all"],
+)
+def test_a_gap_raises_its_alarm_before_the_first_fix_and_is_barred_after_it(tmp_path, faults, keys):
+    glacier = Glacier(tmp_path, 2.7, [*faults, move([3, 0], hour=1.2)], **keys)
+    assert glacier.standing and glacier.raised[0]["t_s"] < FIXES_S
+    assert all((each["stake"] in glacier.west) != (each["about"] in glacier.west) for each in glacier.raised)
+    clear = Survey([glacier.run]).at().ground().clear
+    assert clear.area > 10_000 and not clear.intersection(LINE).length
+    report = check_runs(glacier.run, central=False)
+    assert report.holds, report.text()
+    acks = [row for row in report.run.record.table("acks").to_pylist() if row["last_s"] > 0.3 * HOUR_S]
+    assert acks and all(FIXES_S <= row["first_s"] <= row["last_s"] <= row["t_s"] + 10 for row in acks)
+
+
+def test_sound_ice_raises_no_alarm_meanwhile(tmp_path):
+    glacier = Glacier(tmp_path, 2.7, [no_fixes(0)], speed=1, ranging={"glitch_share": 0.01})
+    assert not glacier.raised and Survey([glacier.run]).at().ground().clear.intersection(LINE).length > 100
+
+
+def test_a_gap_that_opens_before_the_proof_is_overdue_is_barred(tmp_path, request):
+    glacier = Glacier(tmp_path, 2.7, [no_fixes(0), move([3, 0], hour=0.3)])
+    expect_failure(request, "stakes range nothing for their first 30 rounds, so no range is from before the gap")
+    assert not Survey([glacier.run]).at().ground().clear.intersection(LINE).length
