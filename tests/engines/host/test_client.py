@@ -24,6 +24,22 @@ def pretend_desk(run):
         yield desk
 
 
+def reply(request, **message):
+    return json.dumps(message | {"call": json.loads(request)["call"]}).encode()
+
+
+def test_a_late_reply_to_an_earlier_call_from_the_same_address_confirms_nothing(tmp_path):
+    with pretend_desk(tmp_path) as desk, ThreadPoolExecutor(1) as pool:
+        desk.settimeout(60)
+        call = pool.submit(client.submit, tmp_path, "a", "b", 4, "k", 60)
+        request, sender = desk.recvfrom(client.DATAGRAM_BYTES)
+        desk.sendto(reply('{"call": "0123456789abcdef"}', done={}), sender)
+        with suppress(ConnectionRefusedError):  # the client has taken that for its answer
+            desk.sendto(reply(request, refused="its own answer"), sender)
+        with pytest.raises(UserError, match="its own answer"):
+            call.result()
+
+
 def test_a_run_may_be_named_by_text(tmp_path):
     with pretend_desk(tmp_path) as desk, ThreadPoolExecutor(1) as pool:
         desk.settimeout(20)
@@ -32,7 +48,7 @@ def test_a_run_may_be_named_by_text(tmp_path):
         while verb != "submit":
             request, sender = desk.recvfrom(client.DATAGRAM_BYTES)
             with suppress(ConnectionRefusedError):  # a repeat, from a client that has its answer and has gone
-                desk.sendto(b'{"done": {"x": 7}}', sender)
+                desk.sendto(reply(request, done={"x": 7}), sender)
             verb = json.loads(request)["verb"]
         assert [call.result() for call in calls] == [{"stake": "a", "x": 7}, None]
 
@@ -84,9 +100,9 @@ def test_a_host_that_was_launched_a_moment_ago_is_waited_for(tmp_path, monkeypat
 def test_a_client_that_was_without_a_core_takes_the_answer_that_came_in_time(tmp_path, monkeypatch):
     def clock():
         if select.select([desk], [], [], 0)[0]:
-            sender = desk.recvfrom(client.DATAGRAM_BYTES)[1]
-            for reply in (b'{"waiting": "soon", "round_wall_s": 1}', b'{"done": {"x": 7}}'):
-                desk.sendto(reply, sender)
+            request, sender = desk.recvfrom(client.DATAGRAM_BYTES)
+            for answer in (reply(request, waiting="soon", round_wall_s=1), reply(request, done={"x": 7})):
+                desk.sendto(answer, sender)
             stalls.append(10.0)
         return time.monotonic() + sum(stalls)
 

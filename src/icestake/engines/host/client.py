@@ -139,10 +139,10 @@ def _call(run: Path, request: Message, timeout_s: float | None, patience: tuple[
                     if now_s >= until_s:  # only now, since this process too may have been without a core
                         break
                     continue
-                text, sender = end.recvfrom(REPLY_BYTES)
+                text = end.recv(REPLY_BYTES)
             except ConnectionError:
                 raise (unsettled if was_sent else _absence(run, unsettled))(f"{miss}: {_not_running(run)}") from None
-            if sender != host and call.encode() not in text:  # any program can send to this socket
+            if call.encode() not in text:  # any program can send to this socket, and an earlier call may have had it
                 continue
             if "done" in (reply := json.loads(text)):
                 return reply["done"]
