@@ -3,8 +3,6 @@
 A gap of 5 m opens, and its banks lose their disks 15 minutes later. Once the day's closure after a wipe had ended, a running handheld showed up to 90 m of the gap as clear.
 0.10.0 showed none. An independent reader (a model) found it. The test is `a_running_handheld_keeps_a_gap`, with that closure switched off.
 
-**The bug is open.** `benchmarks/tradeoffs/patches/a-cracks-first-news.patch` mends it, with tests and docs, but [is not applied](#why-it-is-not-applied).
-
 ## The cause
 
 The first guess was that the banks lost their places before they had marked all of the gap. A log of every bar showed otherwise: they had guessed its whole length within five rounds, as in 0.10.0.
@@ -19,7 +17,7 @@ The alarms came eight rounds later, and the wipe a round after them. Handhelds a
 | --- | --- |
 | The handheld keeps the doubted ground beside a guess as a bar | Not built. It should pass the test, but not mend the fault. A handheld keeps a bar only while stakes mark their disks as new, which is for a day. After that the stakes must have inherited it, and they never heard of this part. |
 | Let every urgent tile with a hazard pass the limit | Not built. A handheld's request makes such tiles urgent again, so it could starve a survey beside any crevasse. |
-| **Let a bar pass the limit the first time that a stake sends it** | The patch. |
+| **Let a bar pass the limit the first time that a stake sends it** | Kept. It is called the patch below. |
 
 With the patch, a stake near a handheld that holds an urgent bar for a crack, has never sent it, and is held back only by the map's limit, sends it in one frame that the survey pays for, as it does for a recant.
 The frame holds the bars alone, without clear cells or other doubts. The whole tile is still owed.
@@ -29,7 +27,7 @@ The frame holds the bars alone, without clear cells or other doubts. The whole t
 | metres of the gap that are ever clear after the wipe | seed 1 | 2 | 3 | 4 | 5 | 6 |
 | --- | --- | --- | --- | --- | --- | --- |
 | 0.10.0 | 0 | 0 | 0 | 0 | not run | not run |
-| now | 0 | 90 | 90 | 0 | not run | not run |
+| before | 0 | 90 | 90 | 0 | not run | not run |
 | with the patch | 0 | 0 | 0 | 0 | 0 | 0 |
 
 Seed 2 begins with 22 m, and reaches 90 m eleven rounds later. With the patch, its handheld has the whole bar four rounds after the gap.
@@ -40,13 +38,13 @@ Guesses are wide, and more of them are kept. On seeds 2 and 3 the handheld ends 
 
 A wipe that comes before the first news has left the banks still hides the gap from the second day on.
 
-## Why it is not applied
+## What else it changes
 
-This late in a release, a fix had to leave every run without a gap or a move as it was. This one does not, since a stake also guesses a crack where there is none.
+The aim was to leave every run without a gap or a move as it was. This fix does not, since a stake also guesses a crack where there is none.
 A radio that read 4 m long cost 43 such frames in `is_no_crevasse`, which still passed. A crowd at 22 m with one wiped listener sent 47, in `listener_of_a_crowd`, which passed as well.
 With the patch, nothing in `tests/stake/hazard_map` failed but its expected failures, and neither did `no_map_of_real_stakes`.
 
-To take it up, apply it, run the whole suite and the scoreboard, and see how often a calm crowd draws a guess.
+It was kept all the same, since a gap that is shown as clear is the worse fault. How often a calm crowd draws a guess, and what that costs a survey whose frames collide, is not measured.
 
 ## The bound that a gap raises (not fixed)
 

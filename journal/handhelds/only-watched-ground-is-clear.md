@@ -33,7 +33,7 @@ A stake that was told of its planting is exempt. So is the survey's first hour, 
 **Cost.** A wipe of all stakes blanks every handheld for a day, and not for about 110 rounds.
 
 The tests of remembered bars switch this rule off, or a blank map would pass them. That showed several faults. Stakes with no place had told a handheld of their open links only as they restarted, which a gap no longer makes them do. They now give a word in each edition.
-The banks of a 5 m gap now have [no bytes to tell of all of it](a-cracks-first-news-had-no-bytes.md), so after a wipe part of it is clear a day later. I first let that test pass by the day's blank, and an independent reader (a model) caught that. It is open, and so is a gap before the first fix, of which no stake has an earlier range.
+The banks of a 5 m gap now have [no bytes to tell of all of it](a-cracks-first-news-had-no-bytes.md), so after a wipe part of it is clear a day later. I first let that test pass by the day's blank, and an independent reader (a model) caught that. That is now fixed. A gap in the first 30 rounds before any fix is still open, since no stake has an earlier range.
 So is this: a receiver took a gap of 3 m for 20 m a day, and inherited that bound through a restart. Regions then grew by 120 m a day, and no stake could vouch. 0.10.0 raised the same alarm, and recovered in four draws of four; now none does. It came before these changes, and I did not find the commit.
 
 ## Slow and slipping cracks (R36 to R38)

@@ -48,7 +48,6 @@ def test_a_running_handheld_keeps_a_gap_whose_banks_are_wiped_before_they_have_p
 ):
     if is_later:
         request.getfixturevalue("vouching_after_wipes")
-        expect_failure(request, "the map's share of the bytes holds back part of the bar until the banks restart")
     glacier = Glacier(tmp_path, 3.5, [move([5, 0], hour=1.5), crash(1.75, "empty", BANKS)], seed=3, columns=7)
     assert not any(clear.intersection(LINE).length for clear in glacier.clear(1.75))
 

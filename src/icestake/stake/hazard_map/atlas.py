@@ -16,6 +16,7 @@ from icestake.stake.hazard_map.sheet import BASE_BYTES, Sheet
 from icestake.stake.hazard_map.standpoint import Standpoint
 from icestake.stake.hazard_map.vicinity import PAD_M, TAG, Vicinity
 from icestake.stake.model import Model
+from icestake.stake.radio.shares import Service
 
 HAZARD_CELLS = 0.4 * RANGE_CELLS  # round a lost stake, as on the central map
 MARGIN_CELLS = 0.5 * RANGE_CELLS  # round an open link's middle: the next link along the crack may be named hours later
@@ -183,6 +184,12 @@ class Atlas:
             for plane in tiles.GUESS:
                 sheet.bar(plane, place, radius, is_new=True)
 
+    def _tell_cracks(self, edition: int, sheet: Sheet) -> None:
+        """A gap makes the survey claim every byte, and its banks may restart or be wiped before it is done."""
+        sender = self._sender
+        if body := sheet.tell_cracks(self._map_budget.crack_bytes, sender.frame_cost, sender.frame_room):
+            sender.send_fitted(TILES, edition, body, Service.SURVEY)
+
     def send_tiles(self, now_s: float) -> None:
         self.owes, is_relay = False, self.relays
         for edition, sheet in self._sheets.items():
@@ -196,6 +203,8 @@ class Atlas:
                     least, *self._map_budget.tile_bytes(), self._sender.frame_cost, self._sender.frame_room
                 ):
                     self._sender.send_fitted(TILES, edition, body)
+                if sheet.may_owe and sheet.has_untold_cracks:
+                    self._tell_cracks(edition, sheet)
                 self.owes |= sheet.may_owe
         is_late = any(sheet.owes_hazard for sheet in self._sheets.values())
         self._map_budget.hold(is_late * (self._sender.frame_cost + BASE_BYTES + tiles.LONGEST_BYTES))

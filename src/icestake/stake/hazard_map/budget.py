@@ -1,6 +1,6 @@
 """What the map may spend: the little that the budget sets aside for it, and what the survey leaves over.
 
-Only a recant may go beyond the map's limit in `radio.shares`.
+Only a recant, and the first news of a crack, may go beyond the map's limit in `radio.shares`.
 """
 
 from icestake.stake.radio.bucket import LONGEST_MESSAGE_BYTES
@@ -88,6 +88,12 @@ class MapBudget:
         urgent, usual = self.spare_bytes()
         most = max(self._budget.aside - self._reserved, 0) if self._budget.is_overdue else urgent
         return min(urgent, most), min(usual, most)
+
+    @property
+    def crack_bytes(self) -> int:
+        """For the first news of a crack near a handheld, if only the map's limit would hold it back."""
+        urgent = self._spare_bytes()[0]
+        return urgent * (self.is_wanted and not self._budget.is_overdue and urgent > self.spare_bytes()[0])
 
     def spend(self, count: int, service: Service = Service.MAP) -> None:
         budget = self._budget

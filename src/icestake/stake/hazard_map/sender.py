@@ -39,9 +39,9 @@ class Sender:
             self.worded = edition if kind in (WORD, RECANT) else self.worded
         return fits
 
-    def send_fitted(self, kind: int, edition: int, body: bytes) -> None:
+    def send_fitted(self, kind: int, edition: int, body: bytes, service: Service = Service.MAP) -> None:
         """A body that was cut to the bytes there are."""
-        self.budget.spend(self.frame_cost + len(body), Service.SURVEY if kind == RECANT else Service.MAP)
+        self.budget.spend(self.frame_cost + len(body), Service.SURVEY if kind == RECANT else service)
         self._out.append(self.editions.seal(kind, edition, body))
 
     def take(self) -> list[bytes]:

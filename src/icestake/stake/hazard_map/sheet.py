@@ -14,7 +14,7 @@ ASKED_COPIES = 2
 BASE_BYTES = 2
 _BASE, _TILES = slice(BODY.start, BODY.start + BASE_BYTES), slice(BODY.start + BASE_BYTES, BODY.stop)
 _BYTES = np.dtype(np.uint8)
-_ALL = slice(None)
+_ALL, _CRACKS = slice(None), slice(tiles.OPENING, tiles.LEAVES)
 _PADDING = bytes(LONGEST_BYTES)
 
 
@@ -43,6 +43,7 @@ class Sheet:
         self.base, self._bases = _bases(*tile_of(centre))
         self.tiles, self.marks = tiles.blank()
         self.centre, self.may_owe = centre, False
+        self._told: dict[int, bytes] = {}  # by name: the cracks in each tile when this radio last sent it
         tiles.centre_on(self.marks, centre.real, centre.imag)
 
     def move_to(self, centre: complex, renamed: np.ndarray) -> None:
@@ -148,7 +149,34 @@ class Sheet:
             size = tiles.compose(self.tiles, self.marks, least, spare - cost, usual_spare - cost, len(bodies), out)
             if size > 0:
                 bodies.append(self.base + view[:size])
+                self._note_told(self.marks)
                 spare, usual_spare = spare - cost - size, usual_spare - cost - size
             if size <= 0 or size <= most - LONGEST_BYTES:
                 self.may_owe = size >= 0
                 return bodies
+
+    @property
+    def has_untold_cracks(self) -> bool:
+        return bool(self._untold_cracks())
+
+    def tell_cracks(self, spare: int, frame_cost: int, frame_room: int) -> bytes:
+        """The body of one short frame with nothing but those, if it can be paid for. Their tiles are still owed."""
+        names, (held, marks), (out, view) = self._untold_cracks(), tiles.blank(), _scratch(frame_room)
+        for plane in tiles.GUESS:
+            leaves = slice(plane, plane + tiles.PLANE_LEAVES)
+            held[names, leaves] = self.tiles[names, leaves] & self.tiles[names, _CRACKS]
+        marks[:, names] = self.marks[:, names]
+        size = tiles.compose(held, marks, tiles.FAR, spare - frame_cost - BASE_BYTES, 0, 0, out)
+        self._note_told(marks)
+        return self.base + view[:size] if size > 0 else b""
+
+    def _untold_cracks(self) -> list[int]:
+        """The urgent tiles with a bar for a crack that this radio has never sent."""
+        if not self.tiles[:, _CRACKS].any():
+            return []
+        names = np.flatnonzero(self.tiles[:, _CRACKS].any(axis=1) & self.marks[[OWED, URGENT]].all(axis=0)).tolist()
+        return [name for name in names if self._told.get(name) != self.tiles[name, _CRACKS].tobytes()]
+
+    def _note_told(self, marks: np.ndarray) -> None:
+        for name in np.flatnonzero(marks[tiles.SENT]).tolist():
+            self._told[name] = self.tiles[name, _CRACKS].tobytes()
