@@ -28,6 +28,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 
 ## Targets, structure and testing
 
+- [A table of cases, and rates for the tests that luck decides](project/a-table-of-cases-and-rates.md)
 - [A test judged a handheld while its hosts stopped](project/a-test-judged-a-handheld-while-its-hosts-stopped.md)
 - [Five tests that two redraws broke](project/what-a-partial-list-redrew.md)
 - [Four tests that the redraw of format 8 left failing](project/what-format-8-redrew.md)
@@ -74,6 +75,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Cold start: local frames, against path distances](localization/local-frames-against-path-distances.md)
 - [Count each doubt once](localization/each-doubt-once.md)
 - [Eight ways to be confidently wrong](localization/false-confidence-traced.md)
+- [Errors that nothing checks, and places at first sight](localization/errors-that-nothing-checks.md)
 - [Following the shear](localization/following-the-shear.md)
 - [Four stakes that a move left on a neck](localization/four-stakes-left-on-a-neck.md)
 - [Long ranges, a folded GPS stake and late stakes in a strip](localization/strip-honesty.md)
@@ -106,13 +108,16 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 
 ## GPS receivers
 
+- [A crew enters a mark at the stake](receivers/entering-a-mark.md)
 - [A dispute lapsed, and did not spread](receivers/a-dispute-lapsed.md)
 - [A doubt that no record held](receivers/a-doubt-that-no-record-held.md)
 - [A first fix is believed unchecked](receivers/a-first-fix-is-believed-unchecked.md)
 - [A first map waits for word, in a survey of any size](receivers/a-first-map-waits-for-word.md)
+- [A folded baseline passed for an offset between proven receivers](receivers/a-folded-baseline-passed-for-an-offset.md)
 - [A group that is moved with silent receivers](receivers/moved-with-silent-receivers.md)
 - [A halt outruns its claim](receivers/a-halt-outruns-its-claim.md)
 - [A kink between receivers](receivers/a-kink-between-receivers.md)
+- [A mark checks each receiver](receivers/marks.md)
 - [A receiver needs a witness](receivers/a-receiver-needs-a-witness.md)
 - [A receiver resumed from its own echo](receivers/a-receiver-resumed-from-its-own-echo.md)
 - [A receiver that vouched for nothing](receivers/a-receiver-that-vouched-for-nothing.md)
@@ -134,7 +139,9 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Receivers on still banks](receivers/receivers-on-still-banks.md)
 - [Receivers on two links, and the mesh's word on a fix](receivers/receivers-on-two-links.md)
 - [Receivers that cannot be ranged](receivers/receivers-that-cannot-be-ranged.md)
+- [Receivers that jumped together acquitted each other](receivers/jumped-receivers-acquitted-each-other.md)
 - [Regions hold what no test has excluded](receivers/regions-hold-what-no-test-has-excluded.md)
+- [Sentences that a real stake wrongly believed](receivers/sentences-that-were-believed.md)
 - [Silence acquitted a receiver](receivers/silence-acquitted-a-receiver.md)
 - [The default GPS error, against real stations](receivers/the-default-error-against-real-stations.md)
 - [The mesh as a witness to a fix](receivers/the-mesh-as-a-witness.md)
@@ -187,13 +194,18 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [False `moved` alarms](faults/false-moved-alarms.md)
 - [False alarms](faults/false-alarms.md)
 - [Groups that are moved outwards](faults/groups-that-are-moved-outwards.md)
+- [Growth before the ice's speed is known](faults/growth-before-the-speed-is-known.md)
+- [Heavy loss closed districts because their news was scarce](faults/news-was-too-scarce-under-heavy-loss.md)
 - [Ice that outruns its speed bound](faults/ice-that-outruns-its-bound.md)
 - [Ice that sinks where it lies](faults/ice-that-sinks.md)
 - [It takes a quorum of anchors to show an outage](faults/a-quorum-of-anchors.md)
+- [Live altimeters by default](faults/live-altimeters-by-default.md)
 - [Naming a move without a new place](faults/a-move-without-a-new-place.md)
 - [New links put off the watch on the old ones](faults/new-links-put-off-the-watch.md)
+- [No roll call: in an outage of GPS, a lost link closes both sides](faults/no-roll-call.md)
 - [One move restarts a logged survey](faults/one-move-restarts-a-logged-survey.md)
 - [One stake's shift names the rest of its group](faults/a-shift-names-its-companions.md)
+- [Only a stake's own ranges or fixes restart it](faults/only-its-own-ranges-restart-a-stake.md)
 - [Radios that come right](faults/radios-that-come-right.md)
 - [Reach stayed high after a long storm](faults/reach-after-a-long-storm.md)
 - [Recovery is still missed](faults/recovery-is-still-missed.md)
@@ -220,7 +232,9 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A second roll call kept a wiped crowd quiet](radio/a-second-roll-call.md)
 - [A silence that fed itself](radio/silence-that-fed-itself.md)
 - [Frames in other units passed the checksum](radio/frames-in-other-units.md)
+- [Handhelds starved the survey, so services now have shares](radio/handhelds-starved-the-survey.md)
 - [Links that cannot be ranged](radio/links-that-cannot-be-ranged.md)
+- [One transmitter, which cannot pass the budget](radio/one-transmitter.md)
 - [Peers beside a dense net](radio/peers-beside-a-dense-net.md)
 - [Peers that can be ranged](radio/peers-that-can-be-ranged.md)
 - [Quiet neighbours waited for each other](radio/quiet-neighbours.md)
@@ -229,6 +243,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Stakes that expect collisions](radio/stakes-that-expect-collisions.md)
 - [Taking turns](radio/taking-turns.md)
 - [The far end pays for its answers](radio/answers-have-a-cost.md)
+- [The head start rests on the word of planting](radio/the-head-start-rests-on-the-word-of-planting.md)
 - [The ice carried a survey off the grid of places on air](radio/drift-off-the-grid.md)
 - [Twin tags two hops apart](radio/twin-tags-two-hops-apart.md)
 - [Two sleeping groups stayed deaf to each other](radio/sleeping-groups-never-met.md)
@@ -245,13 +260,16 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A clock whole turns behind passed for right](clocks/the-checksum-counts-the-turns.md)
 - [A radio's queue dragged the survey's time](clocks/queued-frames-dragged-the-time.md)
 - [A recorded claim won at a lone boot](clocks/a-recorded-claim-won.md)
+- [A restart's age allows for any downtime](clocks/the-age-allows-for-any-downtime.md)
 - [A step back to after the last entry went unseen](clocks/the-last-wake-is-noted.md)
+- [A vigil until the proof](clocks/a-vigil-until-the-proof.md)
 - [A waiting submission was dated by a wrong clock](clocks/submissions-dated-by-a-wrong-clock.md)
 - [A wiped stake that was a turn ahead came back late](clocks/a-wiped-stake-that-was-a-turn-ahead-came-back-late.md)
 - [A wrong clock with a lost disk](clocks/lost-disk-and-wrong-clock.md)
 - [Age between rare fixes](clocks/age-between-rare-fixes.md)
 - [Clocks that were wrong alike dated a survey for good](clocks/receivers-overrule-clocks.md)
 - [Guessed times outvoted sound clocks](clocks/guesses-outvoted-sound-clocks.md)
+- [No reading before the time is proved](clocks/no-reading-before-the-time-is-proved.md)
 - [One time that never jumps](clocks/survey-time.md)
 - [Stakes switched on early misdated the survey](clocks/switched-on-before-the-start.md)
 - [The first stake's wrong clock dated the whole survey](clocks/one-wrong-clock-dated-the-survey.md)
@@ -274,6 +292,8 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A link with a full end kept pulling](readings/a-full-link-kept-pulling.md)
 - [A log that ended in its padding counted as damaged](readings/a-log-that-ends-in-its-padding.md)
 - [A lower budget stranded readings](readings/a-lower-budget-stranded-readings.md)
+- [A new reading could take an old one's id](readings/the-range-in-a-readings-id.md)
+- [A reading started with two copies, and got more only after a timer](readings/overheard-copies.md)
 - [A reading was used before its answer](readings/using-a-reading-before-its-answer.md)
 - [A refill was forgotten, and a full disk could not be read](readings/a-refill-was-forgotten.md)
 - [A row of a field log was stored twice](readings/a-row-stored-twice.md)
@@ -327,6 +347,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [`status` was quadratic in folders](hosts/status-was-quadratic-in-folders.md)
 - [`submit` said "refused" while its host restarted](hosts/refused-while-restarting.md)
 - [A `chmod` passed for a restore](hosts/a-chmod-passed-for-a-restore.md)
+- [A backup from a host's last seconds passed for its folder](hosts/a-last-second-backup-passed.md)
 - [A backup revives a refused submission](hosts/a-backup-revived-a-refused-submission.md)
 - [A claim counted a vote that had gone with its home's disk](hosts/a-vote-from-a-lost-disk.md)
 - [A damaged office crashed its host at the run's end](hosts/a-damaged-office-crashed-its-host.md)
@@ -342,15 +363,19 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A host that was run again overwrote its saved disks](hosts/rerun-overwrote-the-dump.md)
 - [A host through a season: collections, restarts and waiting clients](hosts/a-host-through-a-season.md)
 - [A host without a stderr died at once](hosts/a-host-without-stderr.md)
+- [A host's skip was reported too late](hosts/a-skip-was-reported-too-late.md)
 - [A key was granted twice](hosts/key-granted-twice.md)
 - [A key was too long for its copy](hosts/a-key-too-long-for-its-copy.md)
 - [A key whose recorders were all lost was granted again](hosts/a-key-whose-recorders-were-all-lost.md)
+- [A late reply confirmed another call](hosts/a-late-reply-confirmed-another-call.md)
 - [A log that was rebuilt from the record gave a replacement no rows](hosts/a-rebuilt-log-had-no-acknowledgements.md)
 - [A lone host lost every reading when its `--data` folder was cleaned](hosts/a-lone-host-and-a-cleaned-folder.md)
 - [A lone host's new crevasse was unseen from another machine](hosts/readings-out-of-reach.md)
 - [A lost machine's log was never copied again](hosts/orphaned-logs.md)
 - [A lost machine's readings could be read only at the end](hosts/lost-machines-logs-were-unread.md)
 - [A mended record was still refused](hosts/a-mended-record-was-still-refused.md)
+- [A minority of the hosts acknowledged readings](hosts/a-minority-acknowledged.md)
+- [A name was trusted after its folder's sync had failed](hosts/names-after-a-failed-sync.md)
 - [A new address emptied every `--data` disk](hosts/new-address-emptied-the-disks.md)
 - [A new address needed a restart of every host](hosts/replacing-hosts.md)
 - [A one-off field log gives no places after a restart](hosts/a-one-off-field-log-and-a-restart.md)
@@ -385,6 +410,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Handhelds' charts filled a host's memory](hosts/charts-filled-a-hosts-memory.md)
 - [Hosts could be tested only at a few faults a minute](hosts/simulating-hosts.md)
 - [Hosts died with the reader of their stderr](hosts/hosts-died-with-their-launcher.md)
+- [Hosts guessed that a missing disk had held nothing](hosts/empty-disks-count-as-lost.md)
 - [Hosts had no secret by default](hosts/hosts-had-no-secret-by-default.md)
 - [Hosts' packets have no secret](hosts/packets-have-no-secret.md)
 - [Keeping readings when a whole machine is lost](hosts/machine-loss.md)
@@ -410,9 +436,11 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Refusals whose outcome was open](hosts/refusals-whose-outcome-was-open.md)
 - [Retired hosts that reached only each other went on granting keys](hosts/ousted-hosts-granted-keys.md)
 - [Retirements, racks and reboots under client load](hosts/hosts-retired-under-load.md)
+- [Some of a host's state was not in its mirrored log](hosts/what-the-world-used-up.md)
 - [Stand-ins kept their copies for good](hosts/stand-ins-kept-their-copies.md)
 - [The disks that a stop saved were trusted too little, and too long](hosts/disks-saved-at-a-stop.md)
 - [The refusal of a key rested on mere votes](hosts/a-refusal-rested-on-mere-votes.md)
+- [Three things that a host assumed of its machine](hosts/three-assumptions-about-machines.md)
 - [Two machines ran one host's stakes](hosts/two-machines-ran-one-hosts-stakes.md)
 - [Votes share their syncs](hosts/votes-that-share-a-sync.md)
 - [Where the cost goes as machines are added](hosts/scaling-out.md)
@@ -426,6 +454,8 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A season's record](engines/a-seasons-record.md)
 - [A stake's process grew past its limit](engines/a-stake-grew.md)
 - [A thin record showed a vanished stake late](engines/a-thin-record-shows-a-vanished-stake-late.md)
+- [After a sim's first day, a dead stake barred its links for good](engines/a-cleared-alarm-had-no-row.md)
+- [An edit recompiles only the kernels that are made from it](engines/a-stamp-for-each-kernel.md)
 - [Compiling the kernels on many cores](engines/compiling-on-many-cores.md)
 - [Eleven days of `season-small`](engines/eleven-days-of-a-season.md)
 - [Engines that follow events](engines/engines-that-follow-events.md)
@@ -515,11 +545,13 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A replanting lost a crevasse's width](crevasses/a-replanting-lost-a-width.md)
 - [A route could lie wholly inside a gap that had silenced its far bank](crevasses/a-gap-that-silenced-its-bank.md)
 - [A snapshot dropped submitted readings, and changed others](crevasses/a-snapshot-changed-submitted-readings.md)
+- [A width is the sum of what was measured between moves](crevasses/widths-are-summed-between-moves.md)
 - [A withdrawn cut hid a leap from the central map](crevasses/a-withdrawn-cut-hid-a-leap.md)
 - [An edge that only slid was listed as a short crack](crevasses/a-sliding-edge-was-a-short-crack.md)
 - [An id can pass to another crevasse](crevasses/ids-of-crevasses.md)
 - [Bars kept to a speed bound that stakes had disproved](crevasses/bars-on-ice-that-outruns-its-bound.md)
 - [Crevasses that are missed](crevasses/crevasses-that-are-missed.md)
+- [Faint lines were listed as measured, too narrow, or too long](crevasses/lines-that-rough-ice-draws.md)
 - [False `opening` alarms in crowds](crevasses/false-openings-in-crowds.md)
 - [False `opening` alarms piled up on real velocities](crevasses/false-openings-on-rough-ice.md)
 - [Finding crevasses](crevasses/crevasse-detection.md)
@@ -528,6 +560,8 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Gaps that the central map left clear](crevasses/gaps-in-slow-logs.md)
 - [Gaps whose banks slide, or that step twice](crevasses/gaps-that-slide-or-step-twice.md)
 - [Ground stayed clear until a detector recognised a crevasse](crevasses/close-on-evidence.md)
+- [Ground stayed open until a verdict](crevasses/close-on-the-first-doubt.md)
+- [Ground stays open only where a gap of 2 m can be ruled out](crevasses/ruling-out-two-metres.md)
 - [In rough flow and in fields, the best line was not the gap](crevasses/the-best-line-was-not-the-gap.md)
 - [Listing a gap took bars away from its tip](crevasses/a-listing-took-bars-away.md)
 - [New holes that lined up were a measured crevasse](crevasses/holes-that-lined-up.md)
@@ -546,6 +580,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Telling a crevasse from rough flow](crevasses/shear-or-opening.md)
 - [The inventory depended on what else was asked](crevasses/the-inventory-depended-on-the-question.md)
 - [Three ways in which a crevasse's ground was still clear](crevasses/three-ways-off-a-bar.md)
+- [Twelve results a day were too few for a short, slow crevasse](crevasses/a-range-an-hour.md)
 - [What an inspection lifts](crevasses/inspections.md)
 
 ## Maps and routes
@@ -590,6 +625,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Routes crossed declared gaps in the elevations](routes/gaps-in-the-elevations.md)
 - [Routes on the map page](routes/routes-on-the-page.md)
 - [Slopes were judged in the map's metres](routes/slopes-on-a-stretched-map.md)
+- [The briefing and the page said more than was known](routes/briefings-that-said-more-than-was-known.md)
 - [The field tools could disagree with the stakes on degrees](routes/degrees-in-the-field-tools.md)
 - [The field tools misread a run that was killed](routes/a-killed-run-passed-for-a-live-one.md)
 - [The field tools took a record with missing parts for whole](routes/routes-from-a-torn-copy.md)
@@ -600,6 +636,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 
 ## Handhelds
 
+- [A crack's first news had no bytes](handhelds/a-cracks-first-news-had-no-bytes.md)
 - [A day switched off ended a handheld's saved hazards](handhelds/saved-hazards-ended-by-time-alone.md)
 - [A doubt that waited ten rounds](handhelds/a-doubt-that-waited-ten-rounds.md)
 - [A gap that opened at once never reached a handheld](handhelds/sudden-gaps-on-handhelds.md)
@@ -607,6 +644,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A gap while all disks were lost](handhelds/a-gap-while-all-disks-were-lost.md)
 - [A handheld forgot a crevasse whose banks were wiped in turn](handhelds/a-crevasse-through-two-wipes.md)
 - [A handheld out of earshot forgot its crevasses](handhelds/crevasses-were-forgotten-out-of-earshot.md)
+- [A handheld showed ground that nobody was watching](handhelds/only-watched-ground-is-clear.md)
 - [A handheld showed ground whose news could not reach it](handhelds/ground-whose-news-could-not-come.md)
 - [A handheld that no stake heard trusted its lease](handhelds/a-lease-that-nobody-granted.md)
 - [A handheld watched only the ends of a Garmin route](handhelds/half-a-garmin-route-was-watched.md)
@@ -710,8 +748,10 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [The office knew that it lacked news, and still showed the ground as clear](office/missing-news-left-ground-clear.md)
 - [The office under faults](office/office-under-faults.md)
 - [The office's clear ground is a lease](office/the-offices-lease.md)
+- [The office's lease follows the trip](office/a-lease-by-hops.md)
 - [The test of real stakes depended on the machine's load](office/real-stakes-started-late-in-a-test.md)
 - [Two offices' parts of one name and size passed for copies](office/two-offices-parts-of-one-size.md)
+- [Unsafe files are refused, and doubtful settings take the safer side](office/unsafe-files-are-refused.md)
 - [What one gateway can carry](office/a-gateways-roofline.md)
 
 ## Plans and input files
@@ -740,6 +780,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Ground metres on a map that is not true to scale](planning/map-scale.md)
 - [Heights called `altitude` were dropped](planning/heights-under-another-name.md)
 - [Ids in CSV files](planning/ids-in-csv-files.md)
+- [Inputs that nothing checked](planning/inputs-that-nothing-checked.md)
 - [Old pyramids hid a steep step](planning/old-pyramids-hid-a-steep-step.md)
 - [One survey could get two datum transformations](planning/two-datum-transformations.md)
 - [Reading tables as spreadsheets save them](planning/reading-tables.md)
@@ -747,4 +788,5 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Three more guesses about ground files](planning/three-more-guesses-about-ground-files.md)
 - [Tools guessed where they should have refused](planning/tools-that-guessed.md)
 - [Two slips of input passed in silence](planning/slips-that-pass.md)
+- [Weak joints are refused](planning/weak-joints-are-refused.md)
 - [Where a plan puts its GPS stakes](planning/gps-placement.md)

@@ -75,3 +75,9 @@ A fix and a mark differ by 0.66 m, so an offset is surely seen only from 4 m (R5
 Unproven receivers keep the limits of 0.10.0, less its hints. The emulator marks a stake only as it is planted, so that includes a survey that is wiped later in its season.
 
 **Tests.** `tests/stake/gnss/test_marks.py` and `test_shared_offsets.py`. `test_tied_receivers.py` runs without marks.
+
+## A receiver that is cut off when it comes right
+
+A proven receiver needs one witness, or nothing could judge its later jumps. That rule closed one stake for good: its receiver had been refuted by its mark, it was restarted where it heard no other, and the receiver then came right.
+Release 0.10.0 used such a receiver again once it was back on its former track. A charge from the mark keeps no former track, so the first guess, which looked for one, changed nothing.
+A receiver that was checked in an earlier life, and that its mark acquits, now counts as witnessed too. The test is `one_that_comes_back_to_its_old_track`, which had missed 8 draws of 8.

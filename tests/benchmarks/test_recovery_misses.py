@@ -36,12 +36,9 @@ def test_frostmark_recovers_from_its_storm(tmp_path, request):
     may_miss_recovery(request, broken(judged(load_scenario("frostmark", 5342), tmp_path)))
 
 
-@pytest.mark.parametrize(("seed", "misses"), [(411, False), (414, True)], ids=["411", "414"])
-def test_a_wiped_crowd_whose_frames_collide_recovers(seed, misses, request):
-    broken = trial(("collisions", "half", seed), wipe_round=30).broken
-    if misses:
-        may_miss_recovery(request, broken)
-    assert not broken
+@pytest.mark.parametrize("seed", [411, 414])
+def test_a_wiped_crowd_whose_frames_collide_recovers(seed):
+    assert not trial(("collisions", "half", seed), wipe_round=30).broken
 
 
 def test_a_survey_recovers_from_random_faults(request):

@@ -151,6 +151,7 @@ class FaultState:
     def acquit(self, was_refuted: bool) -> None:
         """The mark bears out the current track. That ends a charge against the fixes, but not one against the links."""
         if was_refuted or self._jump or self._screen.former:
+            self.is_witnessed |= self._awaits_retrial and self.verdict.checked  # as when it is back on its former track
             self.verdict, self.charge, self._screen.former = Verdict(self.is_witnessed), None, None
             self._recalled, self._awaits_retrial, self._witnesses, self._jump = None, False, 0, 0j
 
