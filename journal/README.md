@@ -49,6 +49,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [The scoreboard](project/the-scoreboard.md)
 - [Two faults that only the full survey showed](project/what-only-the-full-survey-showed.md)
 - [Two faults under the libraries' lowest versions](project/faults-under-the-lowest-versions.md)
+- [What removing the causes of 0.10.0's bugs gained, cost and left](project/after-the-causes-of-0.10.0s-bugs.md)
 - [What the first fixes since 0.9.0 cost in CPU](project/cpu-of-the-fixes-since-0.9.0.md)
 - [What the fixes after 0.9.0 cost](project/what-the-fixes-after-0.9.0-cost.md)
 - [What the fixes cost against 0.7.0](project/what-the-fixes-cost.md)

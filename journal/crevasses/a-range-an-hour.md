@@ -11,7 +11,7 @@ Entry: R32
 | nine turns in ten give a result, as in the staged seasons | 31 | 40 |
 | eight in ten | 31 | 37 |
 
-I ran the second row first, by the helper's default. Stakes repeat a failed exchange, so the first is nearer the truth. No stakes ran in this trial.
+I ran the second row first, by the test's default. Stakes repeat a failed exchange, so the first is nearer the truth. No stakes ran in this trial.
 
 **Cost.** None that I could measure: 2,207 bytes an hour before and 2,171 after, on six calm surveys of 40 stakes. The new results mostly take the place of those that only watched a link, and went into no mean.
 
