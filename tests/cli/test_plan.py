@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 import shapely
 from click.testing import CliRunner
+from scipy.spatial import cKDTree
 
 from icestake.cli import main
 from icestake.world.scenario import load_scenario
@@ -62,15 +63,23 @@ def test_the_wrong_velocity_unit_is_refused(small, tmp_path):
     assert not (tmp_path / "plan").exists()
 
 
-@pytest.mark.skipif(not DATA.is_dir(), reason="the real glaciers are not part of the repository")
-@pytest.mark.parametrize("glacier", ["aletsch", "gorner"])
-def test_real_glaciers(glacier, tmp_path):
-    folder = DATA / f"glacier-{glacier}"
-    field = ["--elevation", folder / "field.csv", "--velocity", folder / "field.csv"] if glacier == "aletsch" else []
-    sizes = "--stakes", 1500, "--gps", 12, "--max-slope", 90  # the median below is of all the ice
-    result = plan(folder / "outline.geojson", *sizes, "--out", tmp_path, *field)
+def planned_on(glacier, out, *options):
+    sizes = "--stakes", 1500, "--gps", 12, "--max-slope", 90
+    result = plan(DATA / f"glacier-{glacier}" / "outline.geojson", *sizes, "--out", out, *options)
     assert result.exit_code == 0 and "The spacing is too wide" in result.output
-    stakes = load_scenario(tmp_path / "scenario.toml").stakes
+    stakes = load_scenario(out / "scenario.toml").stakes
     assert len(stakes) == 1500
-    if field:
-        assert np.median(np.hypot(stakes.vx_m_per_day, stakes.vy_m_per_day)) * 365.25 == pytest.approx(32, abs=4)
+    return stakes, np.median(np.hypot(stakes.vx_m_per_day, stakes.vy_m_per_day)) * 365.25
+
+
+@pytest.mark.skipif(not DATA.is_dir(), reason="the real glaciers are not part of the repository")
+def test_real_glaciers(tmp_path):
+    field = DATA / "glacier-aletsch" / "field.csv"
+    assert planned_on("gorner", tmp_path / "gorner")[1] == 0
+    assert planned_on("aletsch", tmp_path / "all", "--velocity", field)[1] == pytest.approx(32, abs=4)
+
+    # The slow rim lies beside cells without an elevation, and gets no stakes.
+    stakes, median = planned_on("aletsch", tmp_path / "inner", "--velocity", field, "--elevation", field)
+    cells = np.loadtxt(field, delimiter=",", skiprows=1)
+    under = cells[cKDTree(cells[:, :2]).query(stakes.xy)[1]]
+    assert median == pytest.approx(np.median(np.hypot(*under[:, 3:].T)), abs=2)
