@@ -64,15 +64,15 @@ class Version:
         return Version(name, folder / "src")
 
     @cached_property
-    def _stamp(self) -> bytes:
+    def stamp(self) -> bytes:
         return _digest([*self.source.rglob("*.py"), MEASURE])
 
     def measure(self, scenario: Path, workers: int, reuse: bool) -> Result:
-        key = hashlib.blake2b(self._stamp + _digest(scenario.parent.iterdir()), digest_size=16).hexdigest()
+        key = hashlib.blake2b(self.stamp + _digest(scenario.parent.iterdir()), digest_size=16).hexdigest()
         kept = RESULTS / f"{key}.json"
         if not (reuse and kept.exists()):
-            self._compile()
-            done = self._python(str(MEASURE), str(scenario), str(workers))
+            self.compile()
+            done = self.python(str(MEASURE), str(scenario), str(workers))
             if done.returncode:
                 cause = done.stderr.strip().splitlines()[-1:] or [f"exit {done.returncode}"]
                 return Result({}, [f"run ({cause[0]})"])
@@ -82,13 +82,13 @@ class Version:
             draft.replace(kept)
         return Result(**json.loads(kept.read_text()))
 
-    def _compile(self) -> None:
+    def compile(self) -> None:
         with self._compiling:
             if not self._compiled:
-                self._python("-c", "from icestake.engines.firmware import warm_up; warm_up()")
+                self.python("-c", "from icestake.engines.firmware import warm_up; warm_up()")
                 self._compiled = True
 
-    def _python(self, *words: str) -> subprocess.CompletedProcess[str]:
+    def python(self, *words: str) -> subprocess.CompletedProcess[str]:
         environment = os.environ | {"PYTHONPATH": str(self.source), "OPENBLAS_NUM_THREADS": "1"}
         command = [sys.executable, "-P", *words]
         return subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
