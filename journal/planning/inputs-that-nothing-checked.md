@@ -29,7 +29,8 @@ I ran [the partition that broke `widening`](../faults/tightening-in-a-partition-
 | 60 s at 2,400, 3,200 and 4,500 | 40 to 75 | none |
 
 So a scarce radio has the same fault as a short round, which nobody had listed. A round must pay for 40 bytes.
-That is asked only of a scenario with a partition of over 30 rounds, since nothing else breaks, and scarce radios and quick trials are ordinary uses. A real fleet on such a radio can still tighten its regions in a partition. They hold all the same.
+That is asked only of a scenario with a partition of over 30 rounds, since nothing else breaks, and scarce radios and quick trials are ordinary uses.
+Any real fleet can be cut in two, so `provision` and `settings` always ask it. A fleet that is already planted on such a radio goes on, and its regions hold all the same.
 
 ## Rare fixes (R50)
 

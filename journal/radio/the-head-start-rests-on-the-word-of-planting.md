@@ -35,7 +35,7 @@ The debt, the flag and the standing are deleted.
 So the cost falls where no reading comes back. Calm starts are unchanged, and stakes that are planted late now have a head start too.
 
 **A restart in the first hour repays too long.** A kept disk's last entry can be 20 rounds old, and a reading moves the time on only to within five minutes. A restart of 12 stakes in round 50 closed them for 21, 21, 21, 21, 20 and 21 rounds on six seeds, and for 18, 21, 18, 16, 21 and 21 in 0.10.0.
-Counting on to the last wake that the disk has noted gave 21, 19, 16, 21, 19 and 21. That is `budget-from-the-last-wake.patch`. It is not applied, because it draws every run with such a restart again, and those were not rerun. Apply it with the next change to a stake's traffic.
+Counting on to the last wake that the disk has noted gave 21, 19, 16, 21, 19 and 21. A boot now does that.
 
 ## Who gives the word
 
@@ -47,6 +47,15 @@ Counting on to the last wake that the disk has noted gave 21, 19, 16, 21, 19 and
 **A wrong first version** made every real stake repay. A fleet that is simply switched on as it is planted would then have mapped more slowly than in 0.10.0, for a loan that nobody took.
 So a real stake takes part only if its file has `head_start = true`. A file without the key keeps the flat rate.
 
-**Left.** A crew that gives the word to a second card within an hour of the first one's last frame can pass the budget. So can a second word that is followed by another lost disk in its hour, since old readings then end the repayment.
+**A second word passed the budget.** A crew could give the word to a second card within an hour of the first one's last frame, and only the manual forbade it.
+
+| option | |
+| --- | --- |
+| Neighbours that know the address end the loan | Not built. Some of it is spent by then, and they may have been wiped too. |
+| A dated word from the office | Not built. Two cards can use one word within its span. |
+| A loan in proportion to the silence that the computer can prove | Not built. Two loans may overlap, so the whole one still needs 34 minutes. |
+| **The word needs an hour of the computer's uptime, and of an unused port** | Chosen. A crew switches the day's stakes on as it leaves camp, which costs 0.4 Wh each. |
+
+Changing a card restarts the computer. If only the data's folder is replaced, the port's time stamp shows the last frame. A radio on UDP has no such stamp, so there only the uptime counts.
 
 **Tests:** `tests/stake/radio/test_head_start.py`, `test_the_budget_outlasts_the_loss_of_both_disk_and_clock`, `tests/engines/device/test_first_start.py` and `test_only_one_boot_on_one_life_of_a_host_is_told_of_a_planting`.

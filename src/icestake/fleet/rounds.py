@@ -1,4 +1,4 @@
-"""A fleet's rounds must be long enough for its stakes to take readings."""
+"""A fleet's rounds must be long enough for its stakes to take readings, and to learn of a partition in time."""
 
 import math
 from dataclasses import replace
@@ -8,6 +8,7 @@ from scipy.spatial import cKDTree
 
 from icestake.engines.device.refill import means_for
 from icestake.errors import UserError
+from icestake.field.fitness import BEACON_BYTES
 from icestake.stake.ledger.backlog import obstacle_of
 from icestake.stake.ports import StakeConfig
 
@@ -15,7 +16,7 @@ LONGEST_NAMED_S = 2400
 
 
 def obstacle(told: StakeConfig, xy: np.ndarray) -> str:
-    """Why some stake could take no readings, if so."""
+    """Why some stake could take no readings, or could not keep `widening` in a partition, if so."""
     return _obstacle(told, _most_in_earshot(told, xy))
 
 
@@ -35,5 +36,11 @@ def _most_in_earshot(told: StakeConfig, xy: np.ndarray) -> int:
 
 def _obstacle(told: StakeConfig, others: int) -> str:
     """As if they all came before it on the air."""
-    why = obstacle_of(means_for(told), others, range(others), told.round_s)
-    return why and f"a stake with {others} others in earshot {why}"
+    if why := obstacle_of(means_for(told), others, range(others), told.round_s):
+        return f"a stake with {others} others in earshot {why}"
+    if (round_bytes := told.sheet.radio.budget_bytes_per_hour * told.round_s / 3600) < BEACON_BYTES:
+        return (
+            f"a round pays for {math.floor(round_bytes)} bytes, and a beacon takes {BEACON_BYTES}, so regions could go "
+            "on tightening in a partition"
+        )
+    return ""

@@ -2,6 +2,8 @@
 
 import random
 import shutil
+import time
+from types import SimpleNamespace
 
 import pytest
 
@@ -16,11 +18,17 @@ from tests.engines.device.conftest import CONFIG, SAFE
 from tests.engines.device.test_station import Script, icestake
 
 
+def switch_on(monkeypatch, ago_s):
+    timer = SimpleNamespace(CLOCK_BOOTTIME=None, clock_gettime=lambda _: ago_s, time=time.time)
+    monkeypatch.setattr(planting, "time", timer)
+
+
 @pytest.fixture
 def boot(path, monkeypatch):
     """Starts the stake at a time of its clock, and returns its budget's time."""
     path.write_text(f"head_start = true\n{SAFE}{CONFIG}")
     monkeypatch.setattr(firmware, "warm_up", lambda **_: None)
+    switch_on(monkeypatch, 3700.0)
 
     def stop(*told):
         raise KeyboardInterrupt(Stake(*told).clock.budget_s)
@@ -47,6 +55,15 @@ def test_the_crews_word_counts_once_and_no_copy_of_the_card_repeats_it(path, boo
     shutil.rmtree(data)
     image.rename(data)
     monkeypatch.setattr(planting, "BOOT_ID", path)
+    assert boot(9e5) == RUSH_S
+
+
+def test_a_card_that_replaces_one_which_ran_within_the_hour_cannot_be_given_the_word(path, boot, monkeypatch):
+    switch_on(monkeypatch, 310.0)
+    assert "55 more minutes" in icestake(path, "--planted").output
+    switch_on(monkeypatch, 9e5)  # the card was changed while the computer ran
+    (path.parent / "radio").touch()
+    assert "more minutes" in icestake(path, "--planted").output
     assert boot(9e5) == RUSH_S
 
 

@@ -1,14 +1,18 @@
 """The word of planting on a real stake: it has sent nothing for an hour, so its budget may take a head start.
 
-Nothing on a card can say so, since a card can be copied. So the crew's word names the computer's boot, and is used up.
+Nothing on a card can say so, since a card can be copied or replaced. So the word is taken only from a computer that has
+been up for that hour and has left its radio alone. It names that boot, and is used up.
 """
 
+import math
+import time
 from contextlib import suppress
 from pathlib import Path
 
 from icestake.engines.device.config import Config
 from icestake.errors import UserError
 from icestake.files import make_folder, write_whole
+from icestake.stake.radio.bucket import WINDOW_S
 
 BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 _SUFFIX = ".planted"
@@ -21,10 +25,23 @@ def give_word(config: Config) -> None:
     try:
         if config.disk.exists():
             raise UserError(f"stake {config.told.id!r} has been started already, so it is too late to tell it")
+        if (left_s := WINDOW_S / config.devices.speedup - _silent_s(config)) > 0:
+            raise UserError(
+                "an earlier card may have used its radio within the hour. Leave the computer on for "
+                f"{math.ceil(left_s / 60)} more minutes and try again, or start the stake without a head start"
+            )
         make_folder(config.disk.parent)
         write_whole(config.disk.with_suffix(_SUFFIX), BOOT_ID.read_bytes())
     except OSError as error:
         raise UserError(f"cannot write in {config.disk.parent}: {error.strerror}") from error
+
+
+def _silent_s(config: Config) -> float:
+    """Since the computer's boot, or since anything was written to the radio's port, which stamps its file."""
+    up_s = time.clock_gettime(time.CLOCK_BOOTTIME)
+    with suppress(OSError):  # a radio on the network has no file
+        return min(up_s, time.time() - Path(config.devices.radio).stat().st_mtime)
+    return up_s
 
 
 def take_word(config: Config) -> bool:

@@ -94,7 +94,8 @@ def at_boot(disk: Disk, clock_s: float, model: Model, tolerance_s: float, budget
         last = Entry(-tolerance_s, 0.0, 0.0, 0.0, 0.0, budget_s, math.inf)
     else:
         doubt_s = max(last.doubt_s, 0.0) + UNKNOWN_DOWNTIME_S
-        last = last._replace(doubt_s=doubt_s, budget_s=max(last.budget_s, budget_s, RUSH_S))
+        lived_s = max(_last_wake_s(disk, last) - last.time_s, 0.0) / (1 + model.sheet.radio.clock_drift_ppm * 1e-6)
+        last = last._replace(doubt_s=doubt_s, budget_s=max(last.budget_s + lived_s, budget_s, RUSH_S))
     floor_s = last.time_s if evidence_s is None else max(last.time_s, evidence_s)
     offsets_s = [last.offset_s, 0.0] if abs(last.offset_s) > tolerance_s else [last.offset_s]  # it may have been mended
     earliest_s = max(floor_s, _last_wake_s(disk, last)) - 1.0
