@@ -15,5 +15,5 @@ Repeating the sync was the only other option, and it is what failed. **Cost:** t
 ## A lone host's drive
 
 A drive that spoils more than 4 KiB round a write could take a synced reading at both ends, since a lone host has no mirror (D34). Its stakes now keep twins, as real ones do, and `readings` reads them. That costs a third sync for each commit of readings, and 130 to 400 kB of disk for each stake.
-`icestake run` does not keep them, so that part of D34 stays open. Its 20,000 stakes would need up to 8 GB more, for a run that cannot resume after a power cut.
+`icestake run` [came to keep them later](twins-under-run.md).
 The test is `a_lone_hosts_reading_outlives`.

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -19,10 +20,23 @@ from icestake.engines.host.capacity import STAKE_BYTES
 from icestake.engines.host.forkserver.heap import HAS_IMMORTALS
 from icestake.errors import UserError
 from icestake.record.reader import Record
+from icestake.storage.salvage import salvage
 from icestake.storage.sqlite import disk_path, read_disk
 from icestake.world.builtin import Layout, survey
 from icestake.world.scenario import load_scenario
-from tests.engines.host.support import Launched, acks, answer, estimates, eventually, held, line, total
+from tests.engines.host.support import (
+    PATIENCE_S,
+    Launched,
+    acks,
+    answer,
+    estimates,
+    eventually,
+    frozen,
+    held,
+    line,
+    total,
+)
+from tests.storage.test_power_cuts import BLOCK_BYTES, log_end, spoil_block
 from tests.world.support import drive, every_fault, fault, field, write
 
 ROUND_S = 60
@@ -302,3 +316,21 @@ def test_real_stakes_read_live_altimeters_and_pay_for_their_answers(tmp_path):
         sizes = Record(tmp_path / engine).table("traffic")["bytes"].to_pylist()
         last = estimates(tmp_path / engine)["s1"][-1]
         assert sizes.count(9) >= sizes.count(7) > 100 and abs(complex(last["x"] - 41, last["y"])) < 2
+
+
+def test_a_synced_reading_outlives_a_power_cut_that_spoils_32_kib(tmp_path):
+    """At both ends of its link."""
+    run, keys = tmp_path / "run", {f"tape {number}" for number in range(8)}
+    with launch(tmp_path, line(2), "--speedup", 600, duration_s=FOREVER_S) as launched:
+        answer(run, "s0")
+        for key in keys:
+            client.submit(run, "s0", "s1", 40.0, key, PATIENCE_S)
+        with frozen(launched):
+            cut = shutil.copytree(run / "disks", tmp_path / "cut")
+    for path in (disk_path(cut, stake) for stake in ("s0", "s1")):
+        end = log_end(path)
+        for block in range(8):
+            spoil_block(f"{path}-wal", end - block * BLOCK_BYTES, b"\xff")
+        assert keys <= {each.key for each in salvage(path)[0]}
+        Path(f"{path}-twin").unlink()
+    assert not keys <= {each.key for each in salvage(path)[0]}

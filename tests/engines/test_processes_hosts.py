@@ -24,7 +24,7 @@ from icestake.errors import LaterError, UserError
 from icestake.record.folders import refuse_other_runs
 from icestake.record.reader import Record
 from icestake.stake.ledger.disk import Changes
-from icestake.storage.collected import read_collected
+from icestake.storage.collected import collected_parts, read_collected
 from icestake.storage.holdings import read_holdings
 from icestake.storage.sqlite import SqliteDisk, disk_path
 from icestake.world.run_folder import load_run_scenario, start_run
@@ -602,3 +602,25 @@ def test_a_key_outlives_every_machine_but_one_that_keeps_a_copy_of_its_reading(t
         answer(four.runs[3], "s10")
         with pytest.raises(UserError, match="already names another reading"):
             client.submit(four.runs[3], "s10", "s11", 41.0, key, 120)
+
+
+def test_a_reading_from_before_an_upgrade_is_collected_under_its_old_id_by_a_replacement_too(three):
+    def collect():
+        eventually(lambda: not any(map(client.collect(three.runs[0]).get, ("failed", "unreached", "absent"))))
+        return [row for part in collected_parts(three.runs) for row in part.to_pylist()]
+
+    eventually(lambda: all(map(acks, three.runs)))
+    three.stop()
+    stopped_s = three.now_s()
+    for path in (path for run in three.runs for path in run.glob("hosts/*-*.json")):
+        path.write_text(path.read_text().replace("has_ranges_in_ids", "as in 0.10.0"))
+    for index in range(3):
+        three.start(index)
+    started_s = three.now_s()
+    eventually(lambda: any(ack["last_s"] > started_s for ack in acks(three.runs[1])))
+    three.hosts[1].kill()
+    shutil.rmtree(three.runs[1])
+    shutil.rmtree(three.data[1])
+    three.start(1)
+    eventually(lambda: any(row["stake"] == "s5" and row["t_s"] < stopped_s for row in collect()))
+    assert {("@" in row["reading"], row["t_s"] > stopped_s) for row in collect()} == {(False, False), (True, True)}

@@ -20,6 +20,7 @@ from icestake.engines.host.console import operator_log, signal_check
 from icestake.engines.host.disk_full import with_room
 from icestake.engines.host.health import Health
 from icestake.engines.host.replication.recollection import collect_lost_parts
+from icestake.engines.host.replication.spent import note_upgrade
 from icestake.engines.host.share import STAKE_MODULE, Share
 from icestake.engines.host.supervisor import Supervisor
 from icestake.engines.host.transport import packets
@@ -153,6 +154,7 @@ def _run(share: Share) -> None:
                 log.warning("the stakes' disks are in %s, and stay there", disks)
             roster = Roster((out, disks), share.index)
             saved_data.take_back(out, disks)
+            note_upgrade(out, (out / DISKS, disks), share.launch_s)
             collect_lost_parts(share, disks)
             seals = (out / REPORTS, disks / LOGS) if share.host_count > 1 else ()
             locks.enter_context(sealed(seals))

@@ -60,7 +60,8 @@ def _gather(runs: Sequence[Path]) -> Gathered:
     collected = read_collected(runs, damage)
     logged = not_in(holdings.only_logged, collected)
     on_disks = pa.concat_tables([holdings.table, holdings.strangers])
-    bare = bare_rows(acks.sort_by("t_s")), bare_rows(collected)
+    bare = [bare_rows(acks.sort_by("t_s")), bare_rows(collected)]
+    bare[1:1] = [acks] * bool(len(bare[1]))  # it may have been measured before an upgrade, and acknowledged after
     acks, on_disks, collected, logged = (as_recorded(each, *bare) for each in (acks, on_disks, collected, logged))
 
     notes = [

@@ -60,6 +60,7 @@ class Sign(IntEnum):
     RECORDED = 7  # an earlier life, and how far the record had that one which is now wholly in its host's logs
     DRAWN = 8  # a stake's row, the watt-hours that its battery has given, and as text its whole account
     USED = 9  # the place of a field log's row that has been handed out
+    UPGRADED = 10  # when the host first ran under a release that ends a measured reading's id with its range
 
 
 def sign(kind: Sign, t_s: float, subject: int = 0, value: float = 0.0, text: str = "") -> Ack:

@@ -49,7 +49,7 @@ class CardDisk(SqliteDisk):
 
 
 class LoneHostDisk(CardDisk):
-    """No other machine mirrors a lone host's readings, so its stakes keep twins too."""
+    """No other machine mirrors the readings of `run`, or of a lone host, so their stakes keep twins too."""
 
     def __init__(self, path: Path | str) -> None:
         super().__init__(Path(path), b"")

@@ -41,7 +41,7 @@ class LoggedLife:
 
     def take(self, end: int, entry: Ack) -> None:
         subject, kind, value = entry.reading[:3]
-        if kind in (Sign.KNOWN, Sign.DRAWN, Sign.USED):  # these do not tell how far the life had come
+        if kind in (Sign.KNOWN, Sign.DRAWN, Sign.USED, Sign.UPGRADED):  # these do not tell how far it had come
             return
         self.first_s, self.last_s = min(self.first_s, entry.t_s), max(self.last_s, entry.t_s)
         self.signed_bytes = max(self.signed_bytes, end)

@@ -27,6 +27,12 @@ def with_range(ids: pa.ChunkedArray, range_m: pa.ChunkedArray) -> pa.ChunkedArra
     return pc.binary_join_element_wise(ids, texts.take(pc.index_in(range_m, values)), "@")
 
 
+def bare_before(rows: pa.Table, upgraded_s: float) -> pa.Table:
+    """Gives the readings from before that time the ids that they had then."""
+    ids = pc.if_else(pc.less(rows["t_s"], upgraded_s), stems(rows["reading"]), rows["reading"])
+    return rows.set_column(rows.column_names.index("reading"), "reading", ids)
+
+
 def bare_rows(rows: pa.Table) -> pa.Table:
     """The id and the range of each measured reading whose id has no range."""
     rows = rows.select(["reading", "range_m"]).filter(pc.invert(pc.match_substring(rows["reading"], "@")))

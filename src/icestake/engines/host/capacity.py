@@ -18,6 +18,7 @@ STAKE_BYTES = (4.0 if HAS_IMMORTALS else 7.0) * MIB  # at the peak, in the cold 
 _EMULATOR_BYTES = 40 * MIB
 _ZYGOTE_BYTES = 300 * MIB
 _DISK_BYTES = 128 << 10  # a SQLite file with its logs
+_TWIN_BYTES = 400 << 10  # the second file of a stake whose readings no other machine copies
 _DISK_BYTES_PER_ROUND = 100
 _RECORD_BYTES_PER_ROUND = 150
 _FILES_PER_STAKE = 5  # both ends of its socket, and SQLite's three
@@ -69,9 +70,10 @@ def _disk_needs(share: Share) -> Iterator[Need]:
     rounds = share.scenario.rounds
     has_disks = share.data and any(share.data.glob(f"icestake-*-host{share.index}"))
     rounds_held = min(max(share.now_s() // share.scenario.round_s, 0), rounds) if has_disks else 0
+    disk_bytes = _DISK_BYTES + int(rounds - rounds_held) * _DISK_BYTES_PER_ROUND
     wanted = (
         (share.out, rounds * _RECORD_BYTES_PER_ROUND),
-        (share.data or share.out, _DISK_BYTES + int(rounds - rounds_held) * _DISK_BYTES_PER_ROUND),
+        (share.data or share.out, disk_bytes + _TWIN_BYTES * (share.host_count == 1)),
     )
     by_device: dict[int, tuple[Path, int]] = {}
     for folder, bytes_per_stake in wanted:

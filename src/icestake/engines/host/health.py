@@ -69,6 +69,7 @@ class Health:
             "host": self._share.index,
             "hosts": self._share.host_count,
             "life": self.life,
+            "has_ranges_in_ids": True,
             "stakes": len(self._share.rows),
             "speedup": self._share.speedup,
             "first_s": first_s,

@@ -82,6 +82,11 @@ class Share:
         """The survey's time by the wall clock. 0 if that does not rule."""
         return self.age_s(0.0) * (self.speedup or 0.0)
 
+    @property
+    def launch_s(self) -> float:
+        """The same, at the launch."""
+        return (self.launched_at - self.start_at) * self.speedup if self.start_at and self.speedup else 0.0
+
     @cached_property
     def host_of(self) -> np.ndarray:
         """The host of each row of the table of stakes."""

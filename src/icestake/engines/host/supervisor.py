@@ -119,6 +119,7 @@ class Supervisor:
         self._addresses = share.scenario.addresses.tolist()
         self._first_step = self._skipped_rounds = 0
         self._is_warm = self._is_caught_up = False
+        self._upgraded_s = -math.inf
 
     def run(self, connect: Callable[[Loop, Health], Network | None]) -> None:
         """Runs the share to its end. However it returns, no process that it started is left."""
@@ -308,6 +309,10 @@ class Supervisor:
         self._check_signals()
         self.acks.beat(self.health.saved_s)
         self.acks.work()
+        if self._upgraded_s != self.acks.spent.upgraded_s:
+            self._upgraded_s = self.acks.spent.upgraded_s
+            for emulator in self._emulators:
+                emulator.channel.send("upgraded", self._upgraded_s)
         self.desk.work()
         if self._network:
             self._network.beat()

@@ -3,6 +3,7 @@
 A kill at any point leaves a stake that has not been told, and hands the same readings to the next crew.
 """
 
+import math
 import time
 from collections import Counter, deque
 from collections.abc import Callable, Iterable
@@ -14,6 +15,7 @@ from icestake.engines.host.replication.recollection import note_part
 from icestake.engines.host.share import Share
 from icestake.storage.collected import PART_ROWS, save_collected
 from icestake.storage.holdings import held_table
+from icestake.storage.reading_ids import bare_before
 
 _AT_ONCE = 32  # stakes that read their disks at the same time
 _GLANCE_S = 0.05
@@ -32,6 +34,7 @@ class _Visit:
 
 class Crew:
     def __init__(self, share: Share, name: str, warn: Callable[[str], None]) -> None:
+        self.upgraded_s = -math.inf  # as `Spent` has it
         self._share, self._name, self._warn = share, name, warn
         self._visits: deque[_Visit] = deque()
         self._number = 0  # of the visit in progress
@@ -88,7 +91,7 @@ class Crew:
         taken, self._taken = self._taken, []
         held = held_table([(member.id, readings) for member, _, readings, _ in taken], self._share.ids)
         try:
-            part = save_collected(self._share.out, self._name, visit.t_s, held)
+            part = save_collected(self._share.out, self._name, visit.t_s, bare_before(held, self.upgraded_s))
         except OSError as error:
             self._warn(f"cannot save collected readings ({error}); {len(taken)} stakes keep them as uncollected")
             visit.counts["failed"] += len(taken)

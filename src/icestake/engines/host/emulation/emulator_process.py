@@ -52,7 +52,7 @@ class EmulatorProcess:
         scenario = share.scenario
         self.loop, self.nursery = Loop(), nursery
         self.counts: Counter[str] = Counter()
-        self.ended_cpu_s, self.has_twins = 0.0, len(share.hosts) == 1
+        self.ended_cpu_s, self.has_twins = 0.0, share.host_count == 1
         self._share, self._name, self._round_s = share, f"host{share.index}-{number}", scenario.round_s
         self._record = Recorder(share.out, self._name, share.emulators, share.host_count)
         self.alarms = AlarmLog(self._record, share.ids)
@@ -124,6 +124,9 @@ class EmulatorProcess:
         """All the readings of earlier lives have been sent to the stakes, which take them by their next wakes."""
         self.world.mark_used(np.array(used_rows, int))
         self.world.release_rows(self._step_s + 2 * self._round_s)
+
+    def upgraded(self, t_s: float) -> None:
+        self.crew.upgraded_s = t_s
 
     def practise(self, until_s: float) -> None:
         for member in self._members.values():

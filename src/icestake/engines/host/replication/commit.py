@@ -88,6 +88,7 @@ class Acknowledgements:
         if network and self._mirror:
             self._mirror.heirs_of, self._mirror.recorded = self._heirs_of, dict(self._saved.recorded)
             self._mirror.on_copy, self._mirror.on_loss = self._copied, self._make_up_for_gaps
+            self._mirror.on_own_signs = self.spent.take_back
             self._catch_up = CatchUp(network, self._mirror.keepers() if share.is_rejoining else (), self._mirror.owes)
             self._pulse = Pulse(network, self._mirror, share.now_s)
             if self._saved.ends and (unreleased_s := self._mirror.unreleased_since_s) < math.inf:

@@ -10,6 +10,7 @@ from functools import partial
 from pathlib import Path
 
 from icestake.engines.host.disk_full import with_room
+from icestake.engines.host.replication.spent import upgraded_s
 from icestake.engines.host.share import Share
 from icestake.files import listed, readable_bytes, write_whole
 from icestake.stake.ledger.disk import each_once
@@ -17,6 +18,7 @@ from icestake.stake.ports import Reading
 from icestake.storage.collected import FOLDER, PART_ROWS, read_collected, save_collected
 from icestake.storage.copies import DISKS
 from icestake.storage.holdings import held_table, not_in
+from icestake.storage.reading_ids import bare_before
 from icestake.storage.salvage import entries_in
 
 log = logging.getLogger(__name__)
@@ -65,7 +67,8 @@ def _collect(share: Share, disks: Path) -> None:
     taken: list[tuple[str, list[Reading]]] = []
 
     def save() -> None:
-        if len(rows := not_in(held_table(taken, share.ids), kept)):
+        held = bare_before(held_table(taken, share.ids), upgraded_s((share.out / DISKS, disks)))
+        if len(rows := not_in(held, kept)):
             with_room(partial(save_collected, share.out, f"host{share.index}", now_s, rows))
             log.warning("%s lacked %d rows that had been collected; they are there again", FOLDER, len(rows))
         taken.clear()

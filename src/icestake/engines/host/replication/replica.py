@@ -110,6 +110,7 @@ class Mirror:
         self.recorded: dict[Name, list[Span]] = {}  # what it has got, which leaves out the gaps that were passed over
         self._clock, self._random = clock or time.monotonic, random.Random(network.life)
         self.on_copy: Callable[[Sequence[Ack]], None] = lambda _: None  # gets all that other machines give it
+        self.on_own_signs: Callable[[Sequence[Ack]], None] = lambda _: None  # as they come back
         self.on_loss: Callable[[], None] = lambda: None  # when no other machine has filled a gap in this host's logs
         self.heirs_of: Callable[[int], set[int]] = lambda _: set()  # who else needs a lost host's logs
         self.is_in_touch: Callable[[float], bool] = lambda _: True  # with most machines, and since that time
@@ -638,8 +639,10 @@ class Mirror:
         held.fill(start, entries)
 
     def _take(self, owner: int, entries: bytes) -> None:
-        self.on_copy(acks := ack_log.without_notes(ack_log.decode(entries)))
+        decoded = list(ack_log.decode(entries))
+        self.on_copy(acks := ack_log.without_notes(decoded))
         if owner == self._network.index:
+            self.on_own_signs([entry for _, entry in decoded if ack_log.is_note(entry)])
             self._restore(acks)
 
     def _has(self, host: int, body: bytes) -> None:

@@ -1,4 +1,5 @@
-"""What the emulated world has used up for good: the batteries' charge, and the rows of a field log.
+"""What the emulated world has used up for good: the batteries' charge, and the rows of a field log. Also when the
+host was upgraded from release 0.10.0 or earlier, since the readings from before then have shorter ids.
 
 Each fact is a sign in the host's log, so it comes back with the readings if the machine is lost. It is also kept in the
 run and beside the disks, since a lone host has no mirror, and a restart need not read a season's log before it starts.
@@ -14,7 +15,9 @@ from pathlib import Path
 
 import numpy as np
 
+from icestake.errors import noted_in
 from icestake.files import listed, readable_bytes, sync_new_name
+from icestake.record.machines import reports_in
 from icestake.stake.ports import PowerSheet
 from icestake.storage.ack_log import Ack, Sign, encode, sign, stretches
 from icestake.world.energy import PARTS, Accounts
@@ -34,6 +37,7 @@ class Spent:
         self._take(entry for entries in held.values() for entry in entries)
         for path, entries in held.items():
             _append(path, [each for each in self._signs.values() if each not in entries])
+        log([each for each in self._signs.values() if each.reading.b == Sign.UPGRADED])
         for path in (path for each in self._paths for path in listed(each.parent, "*.batteries.json")):
             with suppress(OSError, ValueError, TypeError):  # release 0.10.0 kept the accounts so
                 notes = np.array(json.loads(path.read_bytes()), float).reshape(-1, 3 + len(PARTS))
@@ -52,6 +56,15 @@ class Spent:
     def rows(self) -> list[int]:
         """Their places in the field log."""
         return [subject for subject, kind in self._signs if kind == Sign.USED]
+
+    @property
+    def upgraded_s(self) -> float:
+        held = self._signs.get((0, Sign.UPGRADED))
+        return held.t_s if held else -math.inf
+
+    def take_back(self, signs: Iterable[Ack]) -> None:
+        """From this host's logs, as another machine returns them. A collection cannot wait for `unite`."""
+        self._add(each for each in signs if each.reading.b == Sign.UPGRADED)
 
     def draw(self, accounts: Accounts) -> None:
         numbers = np.ascontiguousarray(np.column_stack([accounts.listened_s, accounts.parts_wh]), "<f8")
@@ -83,7 +96,22 @@ class Spent:
         return list(news.values())
 
     def _level(self, entry: Ack) -> tuple[bool, float]:
+        if entry.reading.b == Sign.UPGRADED:
+            return False, -entry.t_s
         return entry.reading.range_m >= self._battery_wh, entry.reading.range_m // self._step_wh
+
+
+def note_upgrade(run: Path, folders: Iterable[Path], now_s: float) -> None:
+    """If an earlier release was the last to run in this folder."""
+    with noted_in([]):
+        if (reports := reports_in(run)) and not any("has_ranges_in_ids" in each for each in reports):
+            for folder in set(folders):
+                _append(folder / FILE, [sign(Sign.UPGRADED, now_s)])
+
+
+def upgraded_s(folders: Iterable[Path]) -> float:
+    signs = (each for folder in folders for each in _read(folder / FILE))
+    return min((each.t_s for each in signs if each.reading.b == Sign.UPGRADED), default=-math.inf)
 
 
 def _read(path: Path) -> set[Ack]:
