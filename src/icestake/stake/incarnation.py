@@ -19,6 +19,7 @@ from icestake.stake.checkpoint import (
 )
 from icestake.stake.clock.timekeeper import Timekeeper
 from icestake.stake.core.alarms import Alarms
+from icestake.stake.flood.relay import Relay, Subscriber
 from icestake.stake.gnss.station import STAMP_ROUNDS
 from icestake.stake.hazard_map.calendar import Calendar
 from icestake.stake.hazard_map.kept_bars import new_disk_until_s
@@ -110,6 +111,8 @@ class Incarnation:
             neighbours, anchors.beacons, outbox, alarms, disk, model, None if move else now_s
         )
         self._kept_dispute = KeptDispute(anchors.disputes, disk, model)
+        urgent = [Subscriber(anchors.disputes.flood, anchors.disputes.hear)]
+        self._relay = Relay(urgent, framer.whole_body, is_heard=not (self._is_on_battery or model.replayed))
         self._ranger.quiet = self._failure_detector.quiet
         self._receiver_alarm = ReceiverAlarm(anchors.station, disk, now_s, move is not None)
         alarms.set(own, "gps", self._receiver_alarm.raised)
@@ -238,14 +241,14 @@ class Incarnation:
             estimate = self._publisher.carry(now_s)
             payloads = self._mapper.speak(now_s, estimate)
             self._follow_lease(now_s)
-            return Output(payloads, self._clock.vouch(estimate), [], [], relay_on=self._mapper.relay_on)
+            return Output(payloads, self._clock.vouch(estimate), [], [], relay_on=self._relay_on)
         self._speaker.sent_bytes = len(ranges_m) * self._model.sheet.ranging.exchange_bytes
         self._take_ranges(now_s, ranges_m)
         if gear.state == AWAKE:
             payloads, estimate = self._think(now_s)
         else:
             self._outbox.withdraw(wire.BELIEF, None)  # sending one is taking a step
-            self._framer.calm = not (self._isolation.is_calling or self.anchors.disputes.is_urgent)
+            self._framer.calm = True
             payloads, estimate = self._speak(now_s, self._unheard()), self._publisher.carry(now_s)
         self._alarms.set(self._address, "moved", self.displacement.alarm.stands(now_s))
         self._alarms.set(self._address, "spares", self.ledger.is_short_of_room)
@@ -254,7 +257,7 @@ class Incarnation:
         self.ledger.admission.is_busy = self._budget.is_busy
         payloads += self._mapper.speak(now_s, estimate, len(payloads))
         self._follow_lease(now_s)
-        output = Output(payloads, self._clock.vouch(estimate), *news, relay_on=self._mapper.relay_on)
+        output = Output(payloads, self._clock.vouch(estimate), *news, relay_on=self._relay_on)
         self._acks, self.notes, self._used = [], [], []
         if self._is_calm and not self._framer.has_gps:
             if not estimate.age_s:
@@ -274,7 +277,22 @@ class Incarnation:
 
     def relay(self, clock_s: float, frames: Sequence[Frame], timer_s: float) -> list[bytes]:
         now_s = self._clock.now_s + timer_s - self._clock.timer_s
-        return self._mapper.relay(now_s, [Frame(t_s + now_s - clock_s, payload) for t_s, payload in frames])
+        frames = [Frame(t_s + now_s - clock_s, payload) for t_s, payload in frames]
+        urgent = [each for each in frames if any(pattern.fits(each.payload) for pattern in self._relay.patterns)]
+        for message in filter(self._clock.agrees, self.deframer.messages(urgent)):
+            self._relay.hear(now_s, message)
+        self._framer.tick = self._clock.tick_at(now_s)
+        return self._urgent_frames() + self._mapper.relay(now_s, [each for each in frames if each not in urgent])
+
+    @property
+    def _relay_on(self) -> tuple[Pattern, ...]:
+        return self._mapper.relay_on + (() if self.neighbours.listens else self._relay.patterns)
+
+    def _urgent_frames(self) -> list[bytes]:
+        if not (sections := self._relay.sections()) or self.neighbours.listens:
+            return []
+        self._framer.calm = False
+        return [frame for section in sections for frame in self._speaker.aside(*section)]
 
     def keep_appointment(self, address: int) -> list[int]:
         """Begins a wake that is only for one link. `leave_appointment` ends it."""
@@ -291,7 +309,7 @@ class Incarnation:
             self._gear.stir(AWAKE)
         elif self._alarms.standing != standing:
             self._gear.stir(ON_ERRAND)
-        return Output([], self._clock.vouch(self._publisher.carry(now_s)), [], [], relay_on=self._mapper.relay_on)
+        return Output([], self._clock.vouch(self._publisher.carry(now_s)), [], [], relay_on=self._relay_on)
 
     def _take_ranges(self, now_s: float, ranges_m: Sequence[float | None]) -> None:
         if self._keeps_vigil:
@@ -338,7 +356,7 @@ class Incarnation:
 
     def _speak(self, now_s: float, unheard: bool) -> list[bytes]:
         self._review_timetable(now_s)
-        return self._speaker.speak(now_s, unheard)
+        return self._urgent_frames() + self._speaker.speak(now_s, unheard)
 
     def _map_needs_air(self, now_s: float) -> bool:
         """A handheld is near, or all stakes give their words at once, which the common window could not hold."""
@@ -410,8 +428,7 @@ class Incarnation:
             self._publisher.forget()
         if self._isolation.wants_ranges:
             self._ranger.stir(now_s)
-        is_calling = self._isolation.is_calling or self.anchors.disputes.is_urgent
-        unheard, self._framer.calm = self._unheard(), self._is_calm and not is_calling
+        unheard, self._framer.calm = self._unheard(), self._is_calm
         payloads = self._speaker.aside(wire.TIME, self._clock.call()) + self._speak(now_s, unheard)
         self._censor.settle(unheard)
         # A later life starts from the survey's circle, even if frames were waiting for its first wake.

@@ -109,7 +109,10 @@ class Timekeeper:
 
     @property
     def tick(self) -> int:
-        return 1 + math.floor(self.now_s / self._tick_s) % wire.ALL_TICKS + wire.ALL_TICKS * self._is_proven
+        return self.tick_at(self.now_s)
+
+    def tick_at(self, time_s: float) -> int:
+        return 1 + math.floor(time_s / self._tick_s) % wire.ALL_TICKS + wire.ALL_TICKS * self._is_proven
 
     @property
     def budget_s(self) -> float:
@@ -192,14 +195,14 @@ class Timekeeper:
             self._check_by(fixes[-1])
         return frames, fixes
 
+    def agrees(self, message: wire.Message) -> bool:
+        """Whether its sender has this time, or is a radio that claims none."""
+        lead = message.tick - message.t_s / self._tick_s
+        return (lead + TOLERANCE_TICKS) % wire.ALL_TICKS <= 2 * TOLERANCE_TICKS or not message.tick
+
     def agreeing(self, messages: list[wire.Message]) -> list[wire.Message]:
-        """The messages of stakes that have this time, and of radios that claim none."""
-        tick_s, width = self._tick_s, 2 * TOLERANCE_TICKS
-        kept = [
-            each
-            for each in messages
-            if (each.tick - each.t_s / tick_s + TOLERANCE_TICKS) % wire.ALL_TICKS <= width or not each.tick
-        ]
+        """Takes a wake's messages, and returns those that agree."""
+        kept = list(filter(self.agrees, messages))
         for each in kept:
             if len(each.body) in _OBJECTION_SIZES and each.body[0] == wire.TIME:
                 self._hear_objections(each)

@@ -8,6 +8,7 @@ of each kind, so the traffic does not grow with the number of claims.
 import math
 from typing import NamedTuple
 
+from icestake.stake.flood.flood import Flood, Topic
 from icestake.stake.gnss.beacons import EXPIRED_ROUNDS, Beacons
 from icestake.stake.gnss.fault_state import TIED
 from icestake.stake.gnss.raim import SMALL_SURVEY_M
@@ -19,34 +20,36 @@ from icestake.stake.radio.outbox import Outbox
 # A GPS stake claims that it disagrees with unproven witnesses, or that proven receivers have come to form two groups.
 NOTHING, UNSETTLED, GROUPS = 0, 2, 3
 PASSED_ON = 3  # claims of a kind: when one is withdrawn, two others have arrived already
-MAX_CLAIMS = 32  # that a stake keeps, withdrawn ones included
 RENEW_ROUNDS = 10  # a claim is made again this often, for the stakes that lost it
 LAPSE_ROUNDS = 3 * RENEW_ROUNDS  # once another was withdrawn, a claim that is not renewed for this long has no author
-URGENT_ROUNDS = 2  # news is sent in so many rounds, and wakes the neighbours
+TOPIC = Topic(wire.DISPUTE, EXPIRED_ROUNDS, sendings=2, most_held=32, is_urgent=True)
 RECORD = wire.Fields(24, 16, 2, 6, 8)  # the GPS stake's tag, its round, the kind, the offset, and a spare byte
 
 
 class Claim(NamedTuple):
-    stamp: int  # the round in which it was made
+    key: int  # its author's tag
+    version: int  # the round in which it was made
     kind: int = NOTHING
     offset_m: float = 0.0
     heard: int = 0  # the round in which it came
+    ends_one: bool = False  # of another kind, which stakes further on may hold
+    hops: int = 0  # it has no limit
 
     def repeats(self, told: "Claim") -> bool:
         """Whether it adds nothing to an earlier claim."""
         return self.kind == told.kind and self.offset_m <= told.offset_m
 
-    def record(self, tag: int) -> bytes:
-        return RECORD.pack(tag, self.stamp & 0xFFFF, self.kind, Verdict(False, doubt_m=self.offset_m).code, 0)
+    def pack(self) -> bytes:
+        return RECORD.pack(self.key, self.version & 0xFFFF, self.kind, Verdict(False, doubt_m=self.offset_m).code, 0)
 
 
 class Disputes:
     def __init__(self, beacons: Beacons, outbox: Outbox, model: Model) -> None:
-        self._beacons, self._outbox, self._round_s = beacons, outbox, model.round_s
+        self._beacons, self._round_s = beacons, model.round_s
         self._own_tag = int.from_bytes(beacons.own_tag, "little")
         self._quorum = 1 if model.box_radius_m < SMALL_SURVEY_M else 2  # one folded baseline closes no large survey
-        self._claims: dict[int, Claim] = {}
-        self._tick, self._urgent_until = 0, -1
+        self._ahead_rounds, self._tick = beacons.latest_round, 0  # that a stamp may be
+        self.flood: Flood[Claim] = Flood(TOPIC, outbox, self._is_passed_on)
 
     @property
     def offset_m(self) -> float:
@@ -56,88 +59,58 @@ class Disputes:
     @property
     def flooded_m(self) -> float:
         """That by the claims alone. Among unproven receivers, one that disagrees may be the only sound one."""
-        if not self._claims:
+        if not self.flood:
             return 0.0
-        groups, unsettled = (
-            [self._claims[tag].offset_m for tag in self._largest(kind)] for kind in (GROUPS, UNSETTLED)
-        )
+        groups, unsettled = ([each.offset_m for each in self._largest(kind)] for kind in (GROUPS, UNSETTLED))
         return max(groups[0] if len(groups) >= self._quorum else 0.0, math.sqrt(TIED) * max(unsettled, default=0.0))
-
-    @property
-    def is_urgent(self) -> bool:
-        return self._tick < self._urgent_until
 
     def begin_round(self, now_s: float) -> None:
         """Silence alone ends no dispute: a district that is cut off from the word is as wrong as before."""
         self._tick = tick = math.floor(now_s / self._round_s)
-        if not self._claims:
+        if not self.flood:
             return
-        withdrawn = max((each.stamp for each in self._claims.values() if not each.kind and each.offset_m), default=-1)
-        for tag, (stamp, kind, _, heard) in list(self._claims.items()):
-            if stamp < tick - EXPIRED_ROUNDS:
-                self._forget(tag)
-            elif kind and stamp < withdrawn and tick > heard + LAPSE_ROUNDS:
-                self._claims[tag] = Claim(stamp, heard=heard)
-                self._outbox.withdraw(wire.DISPUTE, tag)
+        withdrawn = max((each.version for each in self.flood if not each.kind and each.offset_m), default=-1)
+        for claim in self.flood:
+            if claim.kind and claim.version < withdrawn and tick > claim.heard + LAPSE_ROUNDS:
+                self.flood.amend(Claim(claim.key, claim.version))
+        self.flood.review()
 
     def announce(self, verdict: Verdict, unsettled_m: float = 0.0) -> None:
         """Takes a GPS stake's own verdict, and `FaultState.unsettled_m`.
 
         One that is unchecked cannot withdraw the offset that an earlier life claimed. A withdrawal names that offset.
         """
-        told, tick = self._claims.get(self._own_tag, Claim(-1)), self._tick
+        tag, tick = self._own_tag, self._tick
+        told = self.flood.get(tag) or Claim(tag, -1)
         if unsettled_m:
-            claim = Claim(tick, UNSETTLED, Verdict.of(False, False, unsettled_m).doubt_m)
+            claim = Claim(tag, tick, UNSETTLED, Verdict.of(False, False, unsettled_m).doubt_m)
         elif verdict.disputed:
-            claim = Claim(tick, GROUPS, verdict.doubt_m)
+            claim = Claim(tag, tick, GROUPS, verdict.doubt_m)
         elif told.kind and not verdict.checked:
             return
         else:
-            claim = Claim(tick, NOTHING, told.offset_m)
-        if not claim.repeats(told) or (claim.kind and tick >= told.stamp + RENEW_ROUNDS):
-            self.hear(claim.record(self._own_tag))
+            claim = Claim(tag, tick, NOTHING, told.offset_m)
+        if not claim.repeats(told) or (claim.kind and tick >= told.version + RENEW_ROUNDS):
+            self.hear(claim.pack())
 
-    def hear(self, data: bytes) -> None:
+    def hear(self, data: bytes, now_s: float | None = None) -> None:
+        """`now_s` is given between wakes."""
+        tick = self._tick if now_s is None else math.floor(now_s / self._round_s)
         for record in RECORD.records(data):
             tag, stamp, kind, length, _ = RECORD.unpack(record)
-            self._take(tag, Claim(self._beacons.unwrap(stamp), kind, VERDICT_OF_CODE[length].doubt_m, self._tick))
+            age = ((tick + self._ahead_rounds - stamp) & 0xFFFF) - self._ahead_rounds
+            held = self.flood.get(tag) or Claim(tag, -1)
+            ends_one = held.kind not in (NOTHING, kind)
+            claim = Claim(tag, tick - age, kind, VERDICT_OF_CODE[length].doubt_m, tick, ends_one)
+            self.flood.take(claim, age, is_news=not claim.repeats(held))
 
     def remember(self) -> bytes:
         """The claims of an offset, as `hear` takes them."""
-        return b"".join(self._claims[tag].record(tag) for tag in self._passed_on())
+        return b"".join(each.pack() for kind in (GROUPS, UNSETTLED) for each in self._largest(kind))
 
-    def _take(self, tag: int, claim: Claim) -> None:
-        held = self._claims.get(tag, Claim(self._tick - EXPIRED_ROUNDS))
-        if claim.stamp <= held.stamp:
-            if claim.kind and not held.kind:  # the sender has missed the withdrawal
-                self._outbox.repeat(wire.DISPUTE, tag)
-            return
-        before = self._passed_on()
-        self._claims[tag] = claim
-        after = self._passed_on()
-        self._outbox.withdraw(wire.DISPUTE, tag)
-        if tag in before or (held.kind and claim.kind != held.kind):
-            self._post(tag, is_news=not claim.repeats(held))
-        for risen in (each for each in after if each not in before):
-            self._post(risen, is_news=True)
-        if len(self._claims) > MAX_CLAIMS:
-            self._forget(min((claim.stamp, each) for each, claim in self._claims.items() if each not in after)[1])
+    def _largest(self, kind: int) -> list[Claim]:
+        claims = (each for each in self.flood if each.kind == kind)
+        return sorted(claims, key=lambda each: (-each.offset_m, each.key))[:PASSED_ON]
 
-    def _largest(self, kind: int) -> list[int]:
-        """The tags of those claims of a kind that are passed on, largest first."""
-        sizes = sorted((-each.offset_m, tag) for tag, each in self._claims.items() if each.kind == kind)
-        return [tag for _, tag in sizes[:PASSED_ON]]
-
-    def _passed_on(self) -> list[int]:
-        return self._largest(GROUPS) + self._largest(UNSETTLED)
-
-    def _post(self, tag: int, is_news: bool) -> None:
-        claim = self._claims[tag]
-        is_grave = claim.kind != NOTHING or self.flooded_m > 0
-        self._outbox.post(wire.DISPUTE, tag, claim.record(tag), eager=URGENT_ROUNDS if is_news else int(is_grave))
-        if is_news:
-            self._urgent_until = self._tick + URGENT_ROUNDS
-
-    def _forget(self, tag: int) -> None:
-        del self._claims[tag]
-        self._outbox.withdraw(wire.DISPUTE, tag)
+    def _is_passed_on(self, claim: Claim) -> bool:
+        return claim.ends_one or (claim.kind != NOTHING and claim in self._largest(claim.kind))

@@ -17,7 +17,7 @@ from icestake.stake.bp.choice import Choice
 from icestake.stake.bp.mode import NOW
 from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.integrity.move_alarm import MoveAlarm
-from icestake.stake.integrity.move_notice import WARNING_HOPS, MoveNotice
+from icestake.stake.integrity.move_notice import NEWS, WARNING_HOPS, MoveNotice, hops_in
 from icestake.stake.model import Model
 from icestake.stake.ports import DAY_S, Estimate, Reading
 from icestake.stake.radio.link import WILD_SIGMAS, LinkRange, noise_m
@@ -162,7 +162,7 @@ class DisplacementMonitor:
 
     def hear_warning(self, peer: Peer, body: bytes) -> None:
         """Inside a group that was moved whole, no link breaks. Only its rim can tell the stakes there."""
-        self._frame.doubt_silence(of_a_group := any(body[1:2]))
+        self._frame.doubt_silence(of_a_group := hops_in(body, NEWS) > 0)
         if of_a_group:
             self._group_s = self._neighbours.heard_s
         self._frame.note_move()
@@ -188,7 +188,7 @@ class DisplacementMonitor:
         if self._is_on_a_rim and self._warned_s < self._opened_s:
             self._warned_s = self._neighbours.heard_s
             self._news.warn()
-        self._news.review()
+        self._news.flood.review()
         self._note_home()
         table = self._neighbours.table
         outvoted = len(self._broken_m) < FOOTHOLDS <= len(self._acquaintances) - len(self._broken_m)

@@ -9,7 +9,9 @@ lost link then closes both sides.
 """
 
 import math
+from typing import NamedTuple
 
+from icestake.stake.flood.flood import Flood, Topic
 from icestake.stake.gnss.beacons import Beacons
 from icestake.stake.model import Model
 from icestake.stake.radio import wire
@@ -25,26 +27,34 @@ LONE_TRIES = 3  # failed rangings of a silent peer, before it counts as lost: it
 RIM_TRIES, RIM_LINKS, RIM_SHARE = 2, 2, 0.25  # the same where so many links, and such a share, are silent together
 CUT_OFF = 0x80  # a link was lost somewhere, with no news since
 SEVERED = 0x40  # beside that: news had crossed the link for a while, so the wait is SILENT and not NO_NEWS
+TOPIC = Topic(wire.ADRIFT, life_rounds=math.inf, sendings=3)
+
+
+class Loss(NamedTuple):
+    """By anyone's account since the last news of an anchor."""
+
+    version: int  # CUT_OFF, or the graver word with SEVERED too
+    key: None = None
+    hops: int = 0
+
+    def pack(self) -> bytes:
+        return bytes((self.version,))
 
 
 class IsolationMonitor:
     def __init__(self, neighbours: Neighbours, beacons: Beacons, outbox: Outbox, model: Model) -> None:
-        self._neighbours, self._beacons, self._outbox = neighbours, beacons, outbox
+        self._neighbours, self._beacons = neighbours, beacons
         self._stride, self._repeat_s = Stride(model.round_s), -math.inf
         self._repeat_gap_s = 3600 * REPEAT_BYTES / max(model.sheet.radio.budget_bytes_per_hour, 1) - model.round_s / 2
         self._heard_s = self._news_s = -math.inf  # of any peer, and of an anchor
         self._company_s = math.inf  # since when it has heard peers. Silence or a pause is no sign of a move
-        self._flags = self._said = 0  # by anyone's account since the last news; as its record has them
+        self._is_adrift = False
+        self._flood: Flood[Loss] = Flood(TOPIC, outbox, lambda _: self._is_adrift)
         self.wants_ranges = False  # a peer has fallen silent, and only ranging all links can show why
 
-    @property
-    def is_calling(self) -> bool:
-        """Whether its record has yet to go out. That must wake the peers, or each hop would take a beat."""
-        return bool(self._said) and not self._outbox.was_sent(wire.ADRIFT, None)
-
     def hear(self, _: Peer, body: bytes) -> None:
-        if body:
-            self._flags |= body[0] & (CUT_OFF | SEVERED)
+        if body and body[0] & CUT_OFF:
+            self._flood.take(Loss(body[0] & (CUT_OFF | SEVERED)))
 
     def may_be_adrift(self, now_s: float) -> bool:
         """Call it in every full wake, before the stake speaks."""
@@ -54,15 +64,16 @@ class IsolationMonitor:
         if heard_s > self._heard_s + NO_NEWS * absent_s:
             self._company_s = heard_s
         if news_s > self._news_s:
-            self._flags = 0
+            self._flood.forget(None)
         self._heard_s, self._news_s, self.wants_ranges = heard_s, news_s, False
         if now_s - news_s < NO_NEWS * absent_s:
             self._repeat_news(now_s)
-        if not self._flags and now_s - news_s >= SILENT * absent_s:
+        if not self._flood and now_s - news_s >= SILENT * absent_s:
             self._review_links(now_s, absent_s)
-        is_adrift = bool(self._flags) and now_s - news_s >= (SILENT if self._flags & SEVERED else NO_NEWS) * absent_s
-        self._say(self._flags * is_adrift)
-        return is_adrift
+        waits = (SILENT if loss.version & SEVERED else NO_NEWS for loss in self._flood)
+        self._is_adrift = any(now_s - news_s >= wait * absent_s for wait in waits)
+        self._flood.review()
+        return self._is_adrift
 
     def _repeat_news(self, now_s: float) -> None:
         """Under heavy loss links always seem lost, so a district that the news did not reach would close."""
@@ -77,8 +88,8 @@ class IsolationMonitor:
             is_rim = len(lost) >= max(RIM_LINKS, RIM_SHARE * len(lost + kept))
             tried = [peer for peer in lost if peer.tries >= (RIM_TRIES if is_rim else LONE_TRIES)]
             if len(tried) >= (RIM_LINKS if is_rim else 1) and self._are_ranged(kept, lost):
-                self._flags = CUT_OFF | SEVERED * is_severed
-            self.wants_ranges = bool(lost) and not self._flags
+                self._flood.take(Loss(CUT_OFF | SEVERED * is_severed))
+            self.wants_ranges = bool(lost) and not self._flood
 
     def _parted(self, absent_s: float) -> tuple[list[Peer], list[Peer]]:
         """The peers whose frames and ranges ended, or whose links were severed, with the news or since; and the others.
@@ -103,10 +114,3 @@ class IsolationMonitor:
         cut_s = max(checked_s[peer.slot] if peer.is_severed else peer.heard_s + beat_s for peer in lost)
         ranged = sum(checked_s[peer.slot] > cut_s for peer in kept)
         return ranged >= max(RANGED_SHARE * len(kept), 1)
-
-    def _say(self, flags: int) -> None:
-        if flags and flags != self._said:
-            self._outbox.post(wire.ADRIFT, None, bytes((flags,)), eager=3)
-        elif self._said and not flags:
-            self._outbox.withdraw(wire.ADRIFT, None)
-        self._said = flags

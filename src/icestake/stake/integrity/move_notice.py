@@ -8,41 +8,44 @@ is never evidence: it restarts nobody, raises no alarm, and goes a fixed number 
   one of those gives the group its old place back. The news has them drop such ranges.
 """
 
+from typing import NamedTuple
+
+from icestake.stake.flood.flood import Flood, Topic
 from icestake.stake.radio import wire
 from icestake.stake.radio.outbox import Outbox
 
 # journal/faults/only-its-own-ranges-restart-a-stake.md has the measurements behind these.
+WARNING, NEWS = range(2)
 WARNING_HOPS, NEWS_HOPS = 2, 7
 CLOSED_ROUNDS = 24  # after a warning. By then the old baselines have been taken back, or the place was right
-SAID_ROUNDS, KNOWN_ROUNDS = 6, 15  # for which a record is sent, and word of the same reach is not passed on again
+TOPIC = Topic(wire.MOVED, life_rounds=15, sendings=3, said_rounds=6)
+RECORD = wire.Fields(1, 7)
 
 
-class _Flood:
-    """A word whose hops fall as it is passed on."""
+class Notice(NamedTuple):
+    """It names no author, so a whole rim's word costs no more than one stake's."""
 
-    def __init__(self) -> None:
-        self._hops, self._round = -1, -KNOWN_ROUNDS
+    key: int  # a warning, or the news
+    hops: int
+    version: int = 0
 
-    def take(self, hops: int, now: int) -> bool:
-        """Returns whether it is news, with so many hops left to go."""
-        if is_news := hops > (self._hops if now < self._round + KNOWN_ROUNDS else -1):
-            self._hops, self._round = hops, now
-        return is_news
+    def pack(self) -> bytes:
+        return RECORD.pack(self.key, self.hops)
 
-    def to_say(self, now: int) -> int:
-        return self._hops if now <= self._round + SAID_ROUNDS else -1
+
+def hops_in(body: bytes, key: int) -> int:
+    return max((hops for kind, hops in map(RECORD.unpack, RECORD.records(body)) if kind == key), default=0)
 
 
 class MoveNotice:
     def __init__(self, outbox: Outbox, warning_hops: int | None) -> None:
         """`warning_hops` is None unless a move has ended the stake's last life."""
-        self._outbox, self._warning, self._news = outbox, _Flood(), _Flood()
+        self._outbox = outbox
+        self.flood: Flood[Notice] = Flood(TOPIC, outbox)
         self._closed_until = 0  # a round
-        self._is_posted = False
         if warning_hops is not None:
-            self._warning.take(warning_hops, outbox.round)
-            self._news.take(NEWS_HOPS if warning_hops else 0, outbox.round)
-            self._post()
+            self.flood.take(Notice(WARNING, warning_hops))
+            self.flood.take(Notice(NEWS, NEWS_HOPS if warning_hops else 0))
 
     @property
     def is_warned(self) -> bool:
@@ -55,31 +58,15 @@ class MoveNotice:
     def warn(self) -> None:
         """For a stake whose own link has broken. It closes too."""
         self.close()
-        if self._warning.take(WARNING_HOPS, self._outbox.round):
-            self._post()
+        self.flood.take(Notice(WARNING, WARNING_HOPS))
 
     def hear(self, body: bytes, is_companion: bool) -> bool:
         """Returns whether it is a new warning. That counts only from a companion, whose old link is whole."""
-        now, (warning_hops, news_hops) = self._outbox.round, body.ljust(2, b"\0")[:2]
-        is_warning = is_companion and self._warning.take(min(warning_hops, WARNING_HOPS) - 1, now)
-        if is_warning:
+        self._pass_on(body, NEWS, NEWS_HOPS)
+        if is_warning := is_companion and self._pass_on(body, WARNING, WARNING_HOPS):
             self.close()
-        if self._news.take(min(news_hops, NEWS_HOPS) - 1, now) or is_warning:
-            self._post()
         return is_warning
 
-    def review(self) -> None:
-        if self._is_posted and (record := self._record()):
-            self._outbox.reword(wire.MOVED, None, record)
-        elif self._is_posted:
-            self._is_posted = False
-            self._outbox.withdraw(wire.MOVED, None)
-
-    def _post(self) -> None:
-        self._is_posted = True
-        self._outbox.post(wire.MOVED, None, self._record(), eager=3)
-        self._outbox.hurry(wire.MOVED, None)
-
-    def _record(self) -> bytes:
-        hops = [each.to_say(self._outbox.round) for each in (self._warning, self._news)]
-        return bytes(max(each, 0) for each in hops) if max(hops) >= 0 else b""
+    def _pass_on(self, body: bytes, key: int, most_hops: int) -> bool:
+        hops = min(hops_in(body, key), most_hops)
+        return hops > 0 and self.flood.take(Notice(key, hops - 1))
