@@ -8,7 +8,6 @@ from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
 from icestake.stake.integrity.move_notice import WARNING, WARNING_HOPS, Notice
 from icestake.stake.ports import address
-from icestake.stake.radio import wire
 from icestake.stake.radio.neighbours import tag_of
 from icestake.world.builtin import Layout, survey
 from icestake.world.scenario import load_scenario
@@ -75,7 +74,7 @@ def test_one_warning_does_not_restart_a_survey_whose_stakes_all_miss_some_peers(
     net = Net(grid(9), gps=("0,0", "0,8", "8,0", "8,8")).run(45)
     net.silenced = {name for name in net.places if sum(map(int, name.split(","))) % 2}
     lives = {name: stake.life for name, stake in net.run(15).stakes.items()}
-    net.stakes["0,0"].life._outbox.post(wire.MOVED, None, Notice(WARNING, WARNING_HOPS).pack(), eager=3)
+    net.stakes["0,0"].life.displacement._news.flood.take(Notice(WARNING, WARNING_HOPS))
     assert not net.run(3).is_open("1,1")
     assert all(stake.life is lives[name] for name, stake in net.run(12).stakes.items())
 

@@ -2,7 +2,6 @@
 
 from icestake.stake.integrity.move_notice import NEWS, NEWS_HOPS, WARNING_HOPS, Notice
 from icestake.stake.ports import Ellipse, address
-from icestake.stake.radio import wire
 from tests.stake.integrity.test_displacement import moved_alarms, settled
 from tests.stake.net import ROUND_S, Net, grid, opened
 
@@ -93,7 +92,7 @@ def test_one_broken_link_and_news_of_a_moved_group_close_the_ground_without_a_re
     monitor = net.stakes["3,3"].life.displacement
     monitor._unchecked = True
     assert net.run(8).is_open("3,2") and monitor._broken_m
-    net.stakes["3,0"].life._outbox.post(wire.MOVED, None, Notice(NEWS, NEWS_HOPS).pack(), eager=3)
+    net.stakes["3,0"].life.displacement._news.flood.take(Notice(NEWS, NEWS_HOPS))
     assert not any(map(net.run(6).is_open, ("3,3", "3,2"))) and lives(net) == before
 
 
@@ -106,7 +105,7 @@ def test_news_of_a_moved_group_has_the_roads_to_the_anchors_measured_anew():
         for beacon in stake.anchors.beacons.held.values():
             beacon.path //= 2
     assert net.run(12) and beacons.nearest_m < 0.7 * road_m
-    net.stakes["3,3"].life._outbox.post(wire.MOVED, None, Notice(NEWS, NEWS_HOPS).pack(), eager=3)
+    net.stakes["3,3"].life.displacement._news.flood.take(Notice(NEWS, NEWS_HOPS))
     assert net.run(30) and beacons.nearest_m > 0.9 * road_m
 
 
@@ -114,7 +113,7 @@ def test_a_stake_that_lost_its_anchors_beside_a_moved_group_does_not_open_with_t
     net, group = settled(), {"0,3", "0,4"}
     for name in group:
         net.places[name] -= 200
-    net.run(30).stakes["0,3"].life._outbox.post(wire.MOVED, None, Notice(NEWS, NEWS_HOPS).pack(), eager=3)
+    net.run(30).stakes["0,3"].life.displacement._news.flood.take(Notice(NEWS, NEWS_HOPS))
     net.run(3)
     for name in group:
         net.places[name] += 200
