@@ -47,4 +47,4 @@ class Lie:
 
 def make_liar(stake: Stake, image: complex) -> None:
     life = stake.life
-    life._censor = Lie(life.belief, life._outbox, life._model, image)
+    life.locator.censor = Lie(life.belief, life._outbox, life._model, image)

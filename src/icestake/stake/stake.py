@@ -1,6 +1,5 @@
 """One stake: bytes and time in, bytes and an estimate out. Both engines drive this class unchanged."""
 
-import math
 from collections.abc import Sequence
 from dataclasses import replace
 
@@ -15,12 +14,12 @@ from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS
 from icestake.stake.model import model_of
 from icestake.stake.ports import Explanation, Fix, Frame, Gauges, Mark, Output, Reading, Sleep, StakeConfig, address
 from icestake.stake.radio.bucket import first_time_s
+from icestake.stake.radio.demands import Action, Agenda, Demand, Priority
 from icestake.stake.radio.duplicates import Duplicates
 from icestake.stake.radio.neighbours import Neighbours
 from icestake.stake.radio.transmitter import Transmitter
 from icestake.stake.radio.wire import survey_seed
-from icestake.stake.schedule.stride import DEAF_ROUNDS, Stride
-from icestake.stake.schedule.timetable import Timetable, has_windows, takes_turns
+from icestake.stake.schedule.planner import Planner
 from icestake.stake.uplink.reporter import Reporter
 
 
@@ -43,13 +42,11 @@ class Stake:
         self._budget = self._transmitter.budget
         self.seed = survey_seed(model, config.survey)
         self._duplicates = Duplicates(config.sheet.radio)
-        self._stride, self._round = Stride(config.round_s), 0
         self._reporter = Reporter(config, model, self._budget, disk, is_restart)
-        self._round_s, self._may_sleep = config.round_s, not config.replayed and "widening" not in config.without
-        is_timed = self._may_sleep and (takes_turns(model) or has_windows(model))
-        self.timetable = Timetable(model, self.address, self._clock.now_s) if is_timed else None
+        self._planner = Planner(config, model, Agenda(), self._clock.now_s)
+        self.timetable = self._planner.timetable
         self._set_aside: tuple[Sequence[Frame], Sequence[Fix]] | None = None  # at appointments, for the next other wake
-        self._lasting = config, model, disk, self._clock, self._transmitter, self.alarms, self.timetable
+        self._lasting = config, model, disk, self._clock, self._transmitter, self.alarms, self._planner
         self.life = Incarnation(*self._lasting)
 
     @property
@@ -96,11 +93,9 @@ class Stake:
         clock, frames = self._clock, self._duplicates.sift(frames, now_s if timer_s is None else timer_s)
         frames = self._reporter.sift(frames)
         heard, dated = clock.wake(now_s, timer_s, frames, fixes)
-        old_s, self._round = clock.now_s, self._round + clock.rounds
-        self._stride.note(self._round, old_s)
-        self.alarms.is_deaf = self._stride.rounds > DEAF_ROUNDS
-        if self.timetable:
-            self.timetable.begin(clock.timer_s, clock.rounds)
+        old_s = clock.now_s
+        self._planner.begin(clock.now_s, clock.timer_s, clock.rounds)
+        self.alarms.is_deaf = self._planner.is_deaf
         if move := self.life.displacement.move(self.anchors.station.leapt_s):
             self._begin_again(move, "its ranges have jumped as if it was moved, so it seeks its place anew")
         is_awake = self.life.hear(heard, bool(fixes))
@@ -135,24 +130,18 @@ class Stake:
             self._reporter.take_readings(self.life.read)
             self.life.read = []
         output = self._reporter.speak(self._clock.now_s, output, self.life.ledger)
-        sleep = self._sleep(bool(output.payloads)) if self._may_sleep else None
+        sleep = self._sleep(bool(output.payloads)) if self._planner.may_sleep else None
         return output._replace(sleep=sleep) if sleep else output
 
     def _sleep(self, has_spoken: bool) -> Sleep | None:
-        clock, life, timetable = self._clock, self.life, self.timetable
-        rounds = life.rest_rounds(min(self._reporter.due_s, timetable.due_s if timetable else math.inf))
-        if self.alarms.is_deaf:  # it could not tell the rounds that it slept through from those that it missed
-            rounds = 1
-        wake_on = life.wake_on + self._reporter.wake_on if rounds > 1 else ()
-        if self._set_aside and any(each.fits(payload) for _, payload in self._set_aside[0] for each in wake_on):
-            rounds = 1
-        least, most = (timetable.least_rounds, timetable.most_rounds) if timetable else (1, rounds)
-        rounds = clock.sleep_rounds = max(min(rounds, most), least)
-        if timetable:
-            return timetable.sleep(rounds, has_spoken, life)._replace(wake_on=wake_on)
-        if rounds == 1:
-            return None
-        return Sleep(clock.timer_s + rounds * self._round_s, None, None, wake_on, clock.timer_s + self._round_s)
+        clock, planner, reporter = self._clock, self._planner, self._reporter
+        self.life.demand()
+        due_s, wake_on = reporter.due_s, reporter.wake_on
+        planner.agenda.post("uplink", Demand(Action.SEND, Priority.ALARM, deadline_s=due_s, wake_on=wake_on))
+        held = self._set_aside[0] if self._set_aside else ()
+        sleep = planner.sleep(clock.timer_s, has_spoken, self.life, held)
+        clock.sleep_rounds = planner.rounds
+        return sleep
 
     def submit(self, now_s: float, key: str, peer: int, range_m: float) -> bool:
         return self.life.submit(now_s, key, peer, range_m)
@@ -181,6 +170,7 @@ class Stake:
     def _begin_again(self, move: Move | None, why: str) -> None:
         for about, kind in sorted(self.alarms.standing):
             self.alarms.set(about, kind, False)
+        self._planner.begin_life()
         self.life = Incarnation(*self._lasting, move)
         self.life.notes.append(why)
         if self._altitude_m is not None:

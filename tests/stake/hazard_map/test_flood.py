@@ -8,7 +8,7 @@ import pytest
 from icestake.stake.hazard_map import tiles
 from icestake.stake.hazard_map.frames import FIRST
 from icestake.stake.hazard_map.grid import RANGE_CELLS
-from icestake.stake.schedule.scheduler import HEARTBEAT_ROUNDS
+from icestake.stake.schedule.speaker import HEARTBEAT_ROUNDS
 from tests.stake.net import Net, grid
 
 CALM_ROUNDS, FLOOD_ROUNDS, BARS_PER_ROUND = 150, 120, 20

@@ -6,8 +6,8 @@ import pytest
 
 from icestake.field.zones.vouched import SILENT_ROUNDS
 from icestake.stake.ports import address
-from icestake.stake.schedule.gear import BEAT_ROUNDS
-from icestake.stake.schedule.scheduler import HEARTBEAT_ROUNDS
+from icestake.stake.schedule.beat import BEAT_ROUNDS
+from icestake.stake.schedule.speaker import HEARTBEAT_ROUNDS
 from tests.stake.net import ROUND_S, Net, grid
 
 

@@ -19,7 +19,7 @@ from icestake.stake.radio import wire
 from icestake.stake.radio.heartbeats import Heartbeats, Sender
 from icestake.stake.radio.neighbours import FLAGS, LINKS, Neighbours
 from icestake.stake.radio.outbox import Outbox
-from icestake.stake.schedule.scheduler import HEARTBEAT_ROUNDS, UNHEARD_HEARTBEAT_ROUNDS
+from icestake.stake.schedule.speaker import HEARTBEAT_ROUNDS, UNHEARD_HEARTBEAT_ROUNDS
 
 # Times, in heartbeats. journal/crevasses/gaps-that-tear-links.md has the sums behind them.
 OVERDUE, ABSENT = 2, 4  # the least silence that is asked about: of a stake that was heard until then, and of any other

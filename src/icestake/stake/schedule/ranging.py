@@ -21,7 +21,7 @@ from icestake.stake.radio.link import LinkRange, noise_m
 from icestake.stake.radio.neighbours import CHECKED, MAX_PEERS, MODES, MUTUAL, NO_SLOT, UNLUCKY_TRIES, Neighbours, Peer
 from icestake.stake.schedule.interval import Interval, Result
 from icestake.stake.schedule.ration import Ration
-from icestake.stake.schedule.scheduler import HEARTBEAT_ROUNDS, RESUMING_ROUNDS, Speaker
+from icestake.stake.schedule.speaker import HEARTBEAT_ROUNDS, RESUMING_ROUNDS, Speaker
 
 YOUNG_RESULTS, SOON = 3, 0.45  # a trend with fewer is ranged after this share of the time that makes a peer absent
 TAKE_OVER = 1.6  # the other end acts when the asker is this many times late

@@ -14,7 +14,7 @@ from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.link import noise_m
 from icestake.stake.radio.neighbours import Neighbours
 from icestake.stake.schedule.ranging import WATCH_LINKS, WATCH_ROUNDS, WATCH_SHARE, YOUNG_RESULTS
-from icestake.stake.schedule.scheduler import Speaker
+from icestake.stake.schedule.speaker import Speaker
 
 OVERDUE_ROUNDS = 30  # three fixes' worth. In a survey of 2,500, nine stakes in ten have the proof by round 5
 CHANGED_SIGMAS = 5.0  # of one result: a link that differs so much from its last has all links checked ...

@@ -1,0 +1,118 @@
+"""Ranges a stake's links, and notices those that fall silent, cannot be ranged, or have been torn."""
+
+import math
+from collections.abc import Callable, Sequence
+
+from icestake.stake.clock.timekeeper import Timekeeper
+from icestake.stake.core.alarms import Alarms
+from icestake.stake.hazard_map.mapper import Mapper
+from icestake.stake.hazard_map.unranged import UnrangedLinks
+from icestake.stake.integrity.failure_detector import FailureDetector
+from icestake.stake.model import Model
+from icestake.stake.radio.demands import Action
+from icestake.stake.radio.neighbours import Neighbours, Peer
+from icestake.stake.radio.wire import Message
+from icestake.stake.schedule.planner import Effort, Planner
+from icestake.stake.schedule.ranging import Ranger
+from icestake.stake.schedule.vigil import OVERDUE_ROUNDS, Vigil
+from icestake.stake.services.locator import Locator
+
+
+class LinkWatch:
+    """In each wake: `hear`; and unless the survey sleeps on, `choose`, `take` and `demand`."""
+
+    def __init__(
+        self,
+        neighbours: Neighbours,
+        ranger: Ranger,
+        vigil: Vigil,
+        detector: FailureDetector,
+        mapper: Mapper,
+        clock: Timekeeper,
+        planner: Planner,
+        alarms: Alarms,
+        model: Model,
+    ) -> None:
+        self._neighbours, self._ranger, self._vigil, self._detector = neighbours, ranger, vigil, detector
+        self._mapper, self._clock, self._planner, self._alarms, self._model = mapper, clock, planner, alarms, model
+        self._unranged = UnrangedLinks(neighbours, alarms, model, detector.sought)
+        ranger.quiet, detector.has_pulsed = detector.quiet, mapper.lease.silence.has_heard
+        if planner.is_on_battery and model.sheet.radio.collisions:
+            detector.is_unranged = self._unranged.is_suspect
+
+    @property
+    def _keeps_vigil(self) -> bool:
+        """Never for a field log, whose rows come once and must become readings."""
+        return not (self._clock.is_proven or self._model.replayed) and self._neighbours.round > OVERDUE_ROUNDS
+
+    def hear(self, now_s: float, messages: list[Message], all_heard: list[Message]) -> None:
+        """`all_heard` also has the messages whose time does not agree."""
+        lease, ranger = self._mapper.lease, self._ranger
+        has_errand = self._detector.look(now_s, messages)
+        lease.hear_messages(now_s, all_heard)
+        if lease.is_check_asked:
+            lease.is_check_asked, has_errand = False, True
+            ranger.stir(now_s)
+        if lease.is_held(now_s):
+            lease.is_unranged = ranger.is_unwatched(now_s, lease.began_s)
+        if ranger.follow_lease(lease.wants_ranges(now_s)) or has_errand:
+            self._planner.rouse(Effort.ERRAND)
+
+    def choose(self, now_s: float, has_gps: bool) -> list[int]:
+        """The addresses to range in this wake."""
+        if self._mapper.lease.is_held(now_s):
+            self._ranger.probe_too(self._mapper.to_range(now_s), now_s)
+        is_ready = timetable.is_ready if (timetable := self._planner.timetable) else None
+        chosen = self._ranger.choose(now_s, has_gps, self._clock.may_date, is_ready)
+        return self._vigil.choose(now_s, is_ready) if self._keeps_vigil else chosen
+
+    def upcoming(self, now_s: float) -> list[tuple[float, int]]:
+        """From when it wants an appointment with each address."""
+        if self._keeps_vigil:
+            self._ranger.release_bytes()
+            return self._vigil.upcoming(now_s)
+        return self._ranger.upcoming(now_s) if self._clock.may_date else []
+
+    def keep_appointment(self, now_s: float, address: int) -> list[int]:
+        """In place of `choose`."""
+        if self._keeps_vigil:
+            return self._vigil.keep_appointment(now_s, address)
+        tries = self._unranged.tries_wanted(address, address in self._detector.to_range())
+        return self._ranger.keep_appointment(now_s, address, tries)
+
+    def take(
+        self, now_s: float, ranges_m: Sequence[float | None], locator: Locator, seat: Callable[[Peer, float], bool]
+    ) -> bool:
+        """Takes one result for each address chosen. Returns whether the ledger has new readings to sync."""
+        ranger, mapper, unranged = self._ranger, self._mapper, self._unranged
+        if self._keeps_vigil:
+            mapper.take(self._vigil.take(now_s, ranges_m), now_s)
+            ranges_m = ()
+        has_readings = ranger.take(now_s, ranges_m, seat)
+        locator.displacement.take(now_s, ranger.results)
+        asked, read = ranger.exchanges
+        if mapper.lease.is_held(now_s):
+            unbarred = [each for each in ranger.results if (each[0].address, "cut") not in self._alarms.standing]
+            mapper.spot_checks.take(now_s, asked, unbarred, unranged.failing())
+        unranged.review(now_s, asked, read)
+        silent = filter(None, map(self._neighbours.peers.get, self._detector.to_range()))
+        ranger.probe([*unranged.to_probe, *silent], now_s)
+        if unranged.doubts_own_links:
+            ranger.stir(now_s)
+        mapper.lease.asks_check |= unranged.doubts_neighbours_links
+        for peer, _ in ranger.results if ranger.is_pulsing or self._planner.is_on_battery else ():
+            self._detector.note_answer(peer.address, now_s)
+        lag = locator.belief.errors.lag
+        if ranger.results and lag.is_watchful and lag.heeds(*ranger.departures_m(now_s)):
+            ranger.record_departures(now_s)
+            has_readings = True
+        return has_readings
+
+    def demand(self, now_s: float, is_pulsing: bool) -> None:
+        """Ends a wake. On a battery it needs no other, since it ranges by appointments."""
+        self._ranger.is_pulsing = is_pulsing
+        if not self._planner.is_on_battery:
+            due_s = -math.inf if self._unranged.to_probe else self._ranger.wake_s(now_s)
+            if self._keeps_vigil:
+                due_s = min([due_s, *(each_s for each_s, _ in self._vigil.upcoming(now_s))])
+            self._planner.agenda.post_due("ranges", Action.RANGE, due_s)

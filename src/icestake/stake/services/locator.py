@@ -1,0 +1,135 @@
+"""Turns a stake's fixes and links into its estimate, with the checks that may widen or withhold that."""
+
+from collections.abc import Sequence
+
+from icestake.stake.bootstrap.anchors import Anchors
+from icestake.stake.bp.belief import Belief
+from icestake.stake.bp.censor import Censor
+from icestake.stake.bp.meshes import Saved
+from icestake.stake.bp.mode import NOW
+from icestake.stake.checkpoint import (
+    SAVE_ROUNDS,
+    Checkpoint,
+    KeptDispute,
+    ReceiverAlarm,
+    load_checkpoint,
+    save_checkpoint,
+)
+from icestake.stake.core.alarms import Alarms
+from icestake.stake.integrity.displacement import DisplacementMonitor, Move
+from icestake.stake.integrity.isolation import IsolationMonitor
+from icestake.stake.integrity.move_alarm import MoveAlarm
+from icestake.stake.integrity.range_bias import RangeBias
+from icestake.stake.ledger.disk import Disk
+from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS, Ledger
+from icestake.stake.model import Model
+from icestake.stake.ports import Estimate, Fix
+from icestake.stake.publish.region import Publisher
+from icestake.stake.radio.neighbours import Neighbours
+from icestake.stake.radio.outbox import Outbox
+
+
+class Locator:
+    """In a wake that thinks: `begin_round`, any `take_fixes`, `update` and `offer`, and after speaking `publish`."""
+
+    def __init__(
+        self,
+        neighbours: Neighbours,
+        anchors: Anchors,
+        outbox: Outbox,
+        ledger: Ledger,
+        alarms: Alarms,
+        disk: Disk,
+        model: Model,
+        without: frozenset[str],
+        now_s: float,
+        move: Move | None,
+    ) -> None:
+        self._neighbours, self._anchors, self._ledger, self._alarms = neighbours, anchors, ledger, alarms
+        self._disk, self._model, self._address = disk, model, neighbours.address
+        self.placed_round = 0  # the last in which it had a place
+        self._is_doubted = False  # its place, in this wake
+        self._kept_dispute = KeptDispute(anchors.disputes, disk, model)
+        self._receiver_alarm = ReceiverAlarm(anchors.station, disk, now_s, move is not None)
+        alarms.set(self._address, "gps", self._receiver_alarm.raised)
+        memo = load_checkpoint(disk, now_s, model)
+        if move:  # or a restart would resume from the old place
+            save_checkpoint(disk, now_s, ledger.evidence_s, model, memo := Checkpoint(place=memo.place))
+        anchors.station.recall(memo.track, memo.is_proven)
+        anchors.beacons.remembered = memo.beacons
+        restarted_s = now_s if now_s >= FIRST_BOOT_ROUNDS * model.round_s else None
+        self.belief = belief = Belief(neighbours, anchors, outbox, model, without, memo.saved)
+        move_alarm = move.alarm if move else MoveAlarm(model, memo.place, now_s)
+        self.displacement = DisplacementMonitor(
+            neighbours, anchors.frame, belief.choice, outbox, model, restarted_s, move, move_alarm
+        )
+        self._kept_jump = RangeBias(self.displacement, disk, now_s, move is not None)
+        self.isolation = IsolationMonitor(neighbours, anchors.beacons, outbox, model)
+        self.censor = Censor(belief, anchors, outbox, model, self._address, always="censoring" in without)
+        if ledger.evidence_s is None:  # so that age keeps counting even if this life stores nothing else
+            save_checkpoint(disk, now_s, now_s, model)
+        evidence_s = now_s if ledger.evidence_s is None else min(ledger.evidence_s, now_s)
+        self.publisher = Publisher(belief.choice, belief.errors.slip, anchors, model, evidence_s, without)
+
+    def begin_round(self, now_s: float) -> None:
+        self._anchors.beacons.begin_round(now_s)
+        self._anchors.disputes.begin_round(now_s)
+        self._kept_dispute.update(now_s)
+
+    def take_fixes(self, fixes: Sequence[Fix], now_s: float) -> None:
+        self._anchors.take_fixes(fixes, now_s)
+        self._alarms.set(self._address, "gps", self._receiver_alarm.update())
+        self._alarms.set(self._address, "speed", self._anchors.station.outruns_bound)
+
+    def update(self, now_s: float, needs_evidence: bool) -> None:
+        """Works on the belief. It `needs_evidence` if its next chance may be a heartbeat away."""
+        anchors, belief = self._anchors, self.belief
+        belief.errors.radio_jump_m = self.displacement.radio_jump_m(now_s)
+        belief.errors.radio_came_right = self.displacement.has_come_right(now_s)
+        self._kept_jump.update()
+        anchors.station.least_tie_m = belief.errors.radio_jump_m * self._kept_jump.is_recalled
+        if needs_evidence:
+            belief.errors.expire()
+        belief.update(now_s, anchors.update(now_s))
+        if belief.modes:
+            self.placed_round = self._neighbours.round
+        self._alarms.set(self._address, "ranging", belief.errors.radio_faulty)
+        if anchors.receiver is not None:
+            self.censor.tie_point()
+
+    def offer(self, now_s: float) -> None:
+        """Posts its belief, and looks for signs that the stake was carried off."""
+        self.censor.offer()
+        if is_adrift := self.isolation.may_be_adrift(now_s):
+            self.displacement.note_adrift()
+        self._is_doubted = self.displacement.is_refuted() or self.displacement.is_suspect or is_adrift
+        if self._is_doubted:
+            self.publisher.forget()
+
+    def publish(self, now_s: float, has_heard: bool, is_unheard: bool) -> Estimate:
+        neighbours, publisher = self._neighbours, self.publisher
+        self.censor.settle(is_unheard)
+        # A later life starts from the survey's circle, even if frames were waiting for its first wake.
+        reborn = neighbours.round == 1 and now_s >= FIRST_BOOT_ROUNDS * self._model.round_s
+        estimate = publisher.publish(now_s, has_heard and not (reborn or self._is_doubted))
+        self._anchors.station.tilted_m = publisher.tilt_m
+        believed = estimate._replace(region=withheld) if (withheld := publisher.withheld) else estimate
+        self.displacement.compare_place(now_s, believed, self._anchors.own_fix)
+        if neighbours.every(SAVE_ROUNDS, self._address) and has_heard:
+            self._save(now_s)
+        if publisher.evidence_s < (self._ledger.evidence_s or 0.0):  # or a restart would make its age fall
+            save_checkpoint(self._disk, now_s, publisher.evidence_s, self._model)
+        self._ledger.evidence_s = publisher.evidence_s  # only now: this wake's estimate may never get out
+        neighbours.woke_round = neighbours.round
+        return estimate
+
+    def _save(self, now_s: float) -> None:
+        modes, receiver = self.belief.modes, self._anchors.receiver
+        if len(modes) == 1:
+            track = receiver.track(receiver.fixed_s) if receiver and self._anchors.station.has_been_checked else None
+            saved = Saved(modes[0].rows[NOW], self.belief.choice.era)
+            place = modes[0].world if self.belief.choice.confirmed else None
+            memo = Checkpoint(
+                saved, track, self._anchors.beacons.remember(), place, bool(receiver and receiver.is_proven)
+            )
+            save_checkpoint(self._disk, now_s, self._ledger.evidence_s, self._model, memo)
