@@ -21,6 +21,7 @@ from icestake.stake.gnss.kriging import BOUND_DEVIATIONS
 from icestake.stake.gnss.receiver import Track
 from icestake.stake.gnss.station import Station
 from icestake.stake.ledger.disk import Changes, Disk, DiskError
+from icestake.stake.ledger.slot import store
 from icestake.stake.model import Model
 
 VERSION = 3
@@ -136,10 +137,8 @@ class ReceiverAlarm:
         is_like = charge.is_like(stored) if charge and stored else charge is stored
         frozen_at = self._station.frozen_at
         if (raised, frozen_at) != (self.raised, self._frozen_at) or not is_like or not self._is_stored:
-            self.raised, self._stored, self._frozen_at, self._is_stored = raised, charge, frozen_at, False
+            self.raised, self._stored, self._frozen_at = raised, charge, frozen_at
             slots = [(_ALARM_SLOT, b"\x01" * raised), (_CHARGE_SLOT, charge.pack() if charge else b"")]
             slots.append((_FROZEN_SLOT, b"" if frozen_at is None else _PLACE.pack(frozen_at.real, frozen_at.imag)))
-            with contextlib.suppress(DiskError):  # the ledger reports a failing disk
-                self._disk.commit(Changes(slots=slots))
-                self._is_stored = True
+            self._is_stored = store(self._disk, *slots)
         return raised

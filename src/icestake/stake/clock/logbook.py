@@ -7,6 +7,7 @@ import zlib
 from typing import NamedTuple
 
 from icestake.stake.ledger.disk import Changes, Disk, DiskError
+from icestake.stake.ledger.slot import Slot
 from icestake.stake.model import Model
 from icestake.stake.ports import DAY_S
 from icestake.stake.radio.bucket import RUSH_S
@@ -17,7 +18,7 @@ MOST_CLOCK_ERROR_S = 150.0  # clocks that are worse than this are not trusted to
 _SLOT = "clock"
 _ENTRY = struct.Struct("<7d")
 _WAKE = struct.Struct("<2d")
-_LEAD_SLOT, _LEAD = "clock lead", struct.Struct("<d")
+_LEAD = Slot("clock lead", "<d")
 
 
 class Entry(NamedTuple):
@@ -39,16 +40,12 @@ def save(disk: Disk, entry: Entry, evidence_s: float | None = None) -> None:
 
 def save_lead(disk: Disk, lead_s: float) -> None:
     """Notes how far the stake's own clock is ahead of a time that is not sure, so that a restart does not back that."""
-    data = _LEAD.pack(lead_s) if lead_s else b""
-    with contextlib.suppress(DiskError):
-        if data != disk.slot(_LEAD_SLOT):
-            disk.commit(Changes(slots=[(_LEAD_SLOT, data)]))
+    if lead_s != stored_lead_s(disk):
+        _LEAD.store(disk, [(lead_s,)] if lead_s else [])
 
 
 def stored_lead_s(disk: Disk) -> float:
-    with contextlib.suppress(DiskError, struct.error):
-        return _LEAD.unpack(disk.slot(_LEAD_SLOT))[0]
-    return 0.0
+    return next((lead_s for (lead_s,) in _LEAD.load(disk)), 0.0)
 
 
 def stored_evidence_s(disk: Disk) -> float | None:

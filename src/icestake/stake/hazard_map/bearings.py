@@ -1,22 +1,17 @@
 """Where a stake's neighbours stood from it, on its disk. One that has died never tells a later life."""
 
-import contextlib
-import struct
-
-from icestake.stake.ledger.disk import Changes, Disk, DiskError
+from icestake.stake.ledger.disk import Disk
+from icestake.stake.ledger.slot import Slot
 
 SLACK_CELLS = 0.15  # by which a neighbour may have strayed before the disk is written again
-_SLOT, _ROW = "bearings", struct.Struct("<Ifff")  # in metres, since new settings can change the cells
+_SLOT = Slot("bearings", "<Ifff")  # in metres, since new settings can change the cells
 
 
 class Bearings:
     def __init__(self, disk: Disk, cell_m: float, was_moved: bool) -> None:
         """A stake that `was_moved` has no use for them."""
         self._disk, self._cell_m = disk, cell_m
-        self._discs: dict[int, tuple[complex, float]] = {}  # by tag, in cells
-        with contextlib.suppress(DiskError, struct.error):
-            rows = _ROW.iter_unpack(disk.slot(_SLOT))
-            self._discs = {tag: (complex(x, y) / cell_m, radius_m / cell_m) for tag, x, y, radius_m in rows}
+        self._discs = {tag: (complex(x, y) / cell_m, radius_m / cell_m) for tag, x, y, radius_m in _SLOT.load(disk)}
         if was_moved:
             self.keep({}, set())
 
@@ -32,6 +27,4 @@ class Bearings:
         ):
             self._discs = new
             discs_m = ((tag, at * self._cell_m, radius * self._cell_m) for tag, (at, radius) in sorted(new.items()))
-            rows = b"".join(_ROW.pack(tag, at.real, at.imag, radius_m) for tag, at, radius_m in discs_m)
-            with contextlib.suppress(DiskError):  # the ledger reports a failing disk
-                self._disk.commit(Changes(slots=[(_SLOT, rows)]))
+            _SLOT.store(self._disk, ((tag, at.real, at.imag, radius_m) for tag, at, radius_m in discs_m))

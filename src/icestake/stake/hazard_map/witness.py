@@ -1,15 +1,14 @@
 """The open links of a stake's neighbours, which it gives back if both their ends have lost their disks."""
 
-import contextlib
-import struct
 from dataclasses import dataclass
 
 from icestake.stake.hazard_map.vicinity import Vicinity, gaps_in, reminder, tag_in
-from icestake.stake.ledger.disk import Changes, Disk, DiskError
+from icestake.stake.ledger.disk import Disk
+from icestake.stake.ledger.slot import Slot
 
 UNTOLD_EDITIONS = 3  # a link has closed once its end has vouched for so many without telling of it
 MOST_LINKS = 256
-_SLOT, _ROW = "witnessed", struct.Struct("<IIh")
+_SLOT = Slot("witnessed", "<IIh")  # the tags of the neighbour that told and of the far end, and the closed range
 
 
 @dataclass(slots=True)
@@ -22,10 +21,7 @@ class _Link:
 class Witness:
     def __init__(self, vicinity: Vicinity, disk: Disk) -> None:
         self._vicinity, self._disk = vicinity, disk
-        self._links: dict[tuple[int, int], _Link] = {}  # by the tags of the neighbour that told, and of the far end
-        with contextlib.suppress(DiskError, struct.error):
-            rows = _ROW.iter_unpack(disk.slot(_SLOT))
-            self._links = {(near, far): _Link(closed, is_owed=True) for near, far, closed in rows}
+        self._links = {(near, far): _Link(closed, is_owed=True) for near, far, closed in _SLOT.load(disk)}
 
     def hear(self, body: bytes) -> None:
         """Takes a neighbour's word, and the records that follow it."""
@@ -62,6 +58,4 @@ class Witness:
         return b"".join(reminder(*ends, self._links[ends].closed) for ends in owed)
 
     def _save(self) -> None:
-        rows = b"".join(_ROW.pack(*ends, link.closed) for ends, link in self._links.items())
-        with contextlib.suppress(DiskError):  # the ledger reports a failing disk
-            self._disk.commit(Changes(slots=[(_SLOT, rows)]))
+        _SLOT.store(self._disk, ((*ends, link.closed) for ends, link in self._links.items()))

@@ -4,15 +4,14 @@ One silent link proves nothing, so a stake first asks, as in SWIM (Das et al., 2
 the question. If that is repeated, the others pass it on, and say whether they hear the neighbour or miss it too.
 """
 
-import contextlib
 import math
-import struct
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field, replace
 
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.gnss.beacons import Beacons
-from icestake.stake.ledger.disk import Changes, Disk, DiskError, peer_of
+from icestake.stake.ledger.disk import Disk, peer_of
+from icestake.stake.ledger.slot import Slot, store
 from icestake.stake.model import Model
 from icestake.stake.ports import Reading
 from icestake.stake.radio import wire
@@ -51,9 +50,8 @@ IN_EARSHOT = 0.9  # of the radio's range: a logged neighbour that was last furth
 HEARD, ASKS, ASKS_AGAIN, JUST_MISSED, CALLS, LOST, HEARSAY = 0, *range(250, 256)
 _TAG = 0xFFFFFF
 RECORD = wire.Fields(24, 8)
-_KINDS, _WATCH_SLOT = ("lost", "cut"), "watched"  # each kind of alarm has a slot of its name
-_WATCH = struct.Struct("<QdIdd")
-_MET_SLOT, _MET = "met", struct.Struct("<Qd")
+_KINDS = {kind: Slot(kind, "<Q") for kind in ("lost", "cut")}  # the stakes that each kind of alarm names
+_WATCHED, _MET = Slot("watched", "<QdIdd"), Slot("met", "<Qd")
 
 
 @dataclass(slots=True)
@@ -140,20 +138,16 @@ class FailureDetector:
         self._named: dict[str, dict[int, int]] = {kind: {} for kind in _KINDS}  # the alarms' addresses
         self._lost, self._cut = self._named.values()
         for kind, named in self._named.items():
-            with contextlib.suppress(DiskError, struct.error):
-                named |= {each & _TAG: each for (each,) in struct.iter_unpack("<Q", disk.slot(kind))}
+            named |= {each & _TAG: each for (each,) in _KINDS[kind].load(disk)}
         self._logged: dict[int, Reading] = {}  # by address: the newest with each stake that is no peer
         self._wards: dict[int, _Watch] = {}  # by tag, while they are not asked about
-        self._saved: set[int] | None = None
-        with contextlib.suppress(DiskError, struct.error):
-            rows = list(_WATCH.iter_unpack(disk.slot(_WATCH_SLOT)))
-            self._saved = {row[0] for row in rows}
-            for address, _, links, flat_m, ranged_s in rows if since_s is not None else ():
-                self._watches[address & _TAG] = _Watch(address, since_s or 0.0, links, flat_m, ranged_s, True)
-        with contextlib.suppress(DiskError, struct.error):
-            for address, met_s in _MET.iter_unpack(disk.slot(_MET_SLOT)):
-                if watch := self._watches.get(address & _TAG):
-                    watch.met_s = met_s
+        rows = _WATCHED.load(disk)
+        self._saved = {row[0] for row in rows}
+        for address, _, links, flat_m, ranged_s in rows if since_s is not None else ():
+            self._watches[address & _TAG] = _Watch(address, since_s or 0.0, links, flat_m, ranged_s, True)
+        for address, met_s in _MET.load(disk):
+            if watch := self._watches.get(address & _TAG):
+                watch.met_s = met_s
         self._has_past = bool(self._watches)
         for tag in self._cut.keys() - self._watches.keys():  # nobody would ask after it
             del self._cut[tag]
@@ -410,10 +404,8 @@ class FailureDetector:
                 del watches[tag]
         ranged = [each for each in watches.values() if each.flat_m]
         if (addresses := {each.address for each in ranged}) != self._saved:
-            rows = b"".join(_WATCH.pack(w.address, w.heard_s, w.links, w.flat_m, w.ranged_s) for w in ranged)
-            met = b"".join(_MET.pack(w.address, w.met_s) for w in ranged if w.met_s > -math.inf)
-            with contextlib.suppress(DiskError):
-                self._disk.commit(Changes(slots=[(_WATCH_SLOT, rows), (_MET_SLOT, met)]))
+            rows = _WATCHED.holding((w.address, w.heard_s, w.links, w.flat_m, w.ranged_s) for w in ranged)
+            if store(self._disk, rows, _MET.holding((w.address, w.met_s) for w in ranged if w.met_s > -math.inf)):
                 self._saved = addresses
 
     def _await_the_logged(self) -> None:
@@ -609,6 +601,5 @@ class FailureDetector:
             self._save(kind)
 
     def _save(self, kind: str) -> None:
-        addresses, self._has_news = self._named[kind].values(), True
-        with contextlib.suppress(DiskError):  # the ledger reports a failing disk
-            self._disk.commit(Changes(slots=[(kind, struct.pack(f"<{len(addresses)}Q", *addresses))]))
+        self._has_news = True
+        _KINDS[kind].store(self._disk, zip(self._named[kind].values()))

@@ -5,17 +5,14 @@ one its old place. A severed link carries no position and no news of anchors, an
 The data sheet may overstate ranging's reach, so an outage of ranging at the far end severs the link too.
 """
 
-import contextlib
-import struct
-
 from icestake.stake.bootstrap.local_frame import LocalFrame
 from icestake.stake.core.alarms import Alarms
-from icestake.stake.ledger.disk import Changes, Disk, DiskError
+from icestake.stake.ledger.disk import Disk
+from icestake.stake.ledger.slot import Slot
 from icestake.stake.model import Model
 from icestake.stake.radio.neighbours import CHECKED, DEAF_SHARE, VAIN_TRIES, WATCHED_LINKS, Neighbours, Peer
 
-_SLOT = "severed links"
-_LINK = struct.Struct("<Qd")  # the peer's address, and when its link was severed
+_SLOT = Slot("severed links", "<Qd")  # the peer's address, and when its link was severed
 
 
 class SeveredLinks:
@@ -29,9 +26,7 @@ class SeveredLinks:
     ) -> None:
         self._neighbours, self._alarms, self._disk, self._is_listed = neighbours, alarms, disk, frame.is_listed
         self._born_s, self._is_outreached = now_s, model.sheet.link_range_m < model.sheet.radio.range_m
-        self._stored_s: dict[int, float] = {}
-        with contextlib.suppress(DiskError, struct.error):
-            self._stored_s = dict(_LINK.iter_unpack(disk.slot(_SLOT)))
+        self._stored_s: dict[int, float] = dict(_SLOT.load(disk))
         self._unmet_s = dict(self._stored_s)
         self._unheard_tries: dict[int, int] = {}  # by address: the rangings that failed while its frames did too
 
@@ -86,7 +81,5 @@ class SeveredLinks:
         return len(sound) >= WATCHED_LINKS
 
     def _store(self, severed_s: dict[int, float]) -> None:
-        if severed_s.keys() != self._stored_s.keys():
-            with contextlib.suppress(DiskError):  # the ledger reports a failing disk
-                self._disk.commit(Changes(slots=[(_SLOT, b"".join(_LINK.pack(*each) for each in severed_s.items()))]))
-                self._stored_s = severed_s
+        if severed_s.keys() != self._stored_s.keys() and _SLOT.store(self._disk, severed_s.items()):
+            self._stored_s = severed_s

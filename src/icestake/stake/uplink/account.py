@@ -5,18 +5,18 @@ of serials begins anew, with all that still matters. An office that lacks some o
 """
 
 import math
-import struct
 import zlib
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 
-from icestake.stake.ledger.disk import Changes, Disk, DiskError, peer_of
+from icestake.stake.ledger.disk import Disk, peer_of
+from icestake.stake.ledger.slot import Slot
 from icestake.stake.ports import DAY_S, Alarm, Reading
 from icestake.stake.uplink import parcels
 from icestake.stake.uplink.parcels import ALARM_KINDS, READ, SERIALS, Item
 
 RESTATE_S = DAY_S
-_SLOT, _SAVED = "news", struct.Struct("<dQB?")  # an alarm's time, subject, kind, and whether it was raised
+_SLOT = Slot("news", "<dQB?")  # an alarm's time, subject, kind, and whether it was raised
 
 
 def next_serial(serial: int) -> int:
@@ -42,20 +42,15 @@ class Account:
 
     def load(self, disk: Disk) -> None:
         """The office may never have had an earlier life's alarms."""
-        with suppress(DiskError, struct.error, IndexError):
-            saved = _SAVED.iter_unpack(disk.slot(_SLOT))
+        with suppress(IndexError):
+            saved = _SLOT.load(disk)
             self._alarms = {Alarm(about, ALARM_KINDS[kind], raised): t_s for t_s, about, kind, raised in saved}
             self._inherited = set(self._alarms)
 
     def save(self, disk: Disk) -> None:
         if not self._is_saved:
-            saved = (
-                _SAVED.pack(t_s, about, ALARM_KINDS.index(kind), raised)
-                for (about, kind, raised), t_s in self._alarms.items()
-            )
-            with suppress(DiskError):
-                disk.commit(Changes(slots=[(_SLOT, b"".join(saved))]))
-                self._is_saved = True
+            rows = ((t_s, each.about, ALARM_KINDS.index(each.kind), each.raised) for each, t_s in self._alarms.items())
+            self._is_saved = _SLOT.store(disk, rows)
 
     def with_alarms(self, parcel: bytes) -> bytes:
         """Takes note of a parcel's alarms, and gives it its serial."""
