@@ -5,5 +5,5 @@ from icestake.stake.hazard_map.amnesia import Amnesia
 
 @pytest.fixture
 def vouching_after_wipes(monkeypatch):
-    """As stakes do a day later. Until then their ground is closed, whether or not any bar is remembered."""
+    """As real stakes that are told of no planting do a day later. Others close that ground, remembered bar or not."""
     monkeypatch.setattr(Amnesia, "could_hide_gap", lambda *_: False)

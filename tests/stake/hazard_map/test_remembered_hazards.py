@@ -2,6 +2,7 @@
 
 import pytest
 import shapely
+from shapely.affinity import translate
 
 from icestake.field.survey import Survey
 from tests.open_bugs.marks import expect_failure
@@ -58,3 +59,12 @@ def test_a_gap_that_opens_while_its_banks_have_lost_their_disks_is_not_shown_as_
     glacier = Glacier(tmp_path, 3.2, [wipe, move([3, 0], hour=1.52)], columns=6)
     assert glacier.clear(1, 1.5)[-1].intersection(LINE).length
     assert not any(clear.intersection(LINE).length for clear in glacier.clear(2))
+
+
+def test_such_a_gap_is_not_shown_as_clear_a_day_later_and_refilled_stakes_vouch_again(tmp_path):
+    """Both banks and their neighbours are wiped, and so is one stake among the rest."""
+    wipes = [crash(8, "empty", {"box": [280, -99, 999, 999]}), crash(8, "empty", {"ids": ["s25"]})]
+    parting = move([3, 0], hour=8.05, select={"box": [437, -99, 999, 999]})
+    shown = Glacier(tmp_path, 41, [*wipes, parting], on_h=38, columns=12, round_s=600).clear(38)
+    assert not any(clear.intersection(translate(LINE, 250)).length for clear in shown)
+    assert shown[-1].contains(shapely.Point(50, 87))

@@ -1,10 +1,9 @@
-"""Stakes find a gap while the proof of their time is overdue, and still date no reading."""
+"""Stakes find a gap before their time is proven, and still date no reading."""
 
 import pytest
 
 from icestake.field.survey import Survey
 from icestake.record.check import check_runs
-from tests.open_bugs.marks import expect_failure
 from tests.stake.hazard_map.test_cracks import HOUR_S, LINE, Glacier, crash, move
 
 EVERYONE, FIXES_S = {"all": True}, 2 * HOUR_S
@@ -45,7 +44,16 @@ def test_sound_ice_raises_no_alarm_meanwhile(tmp_path):
     assert not glacier.raised and Survey([glacier.run]).at().ground().clear.intersection(LINE).length > 100
 
 
-def test_a_gap_that_opens_before_the_proof_is_overdue_is_barred(tmp_path, request):
-    glacier = Glacier(tmp_path, 2.7, [no_fixes(0), move([3, 0], hour=0.3)])
-    expect_failure(request, "stakes range nothing for their first 30 rounds, so no range is from before the gap")
-    assert not Survey([glacier.run]).at().ground().clear.intersection(LINE).length
+@pytest.mark.parametrize(
+    "faults",
+    [
+        [move([3, 0], hour=0.3)],
+        [move([3, 0], hour=0.15)],
+        [crash(1.9, "keep", EVERYONE), move([3, 0], hour=1.95)],
+    ],
+    ids=["in round 18", "in round 9", "while all are off"],
+)
+def test_a_gap_that_opens_before_any_reading_is_barred(tmp_path, faults):
+    glacier = Glacier(tmp_path, 3.2, [no_fixes(0), *faults])
+    clear = Survey([glacier.run]).at().ground().clear
+    assert clear.area > 10_000 and not clear.intersection(LINE).length

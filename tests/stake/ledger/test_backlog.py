@@ -15,7 +15,6 @@ from icestake.stake.ledger.capacity import Means
 from icestake.stake.ledger.pending import Outbox
 from icestake.stake.ledger.records import CODE_BYTES, Reply
 from icestake.stake.ports import Reading, address
-from tests.open_bugs.marks import expect_failure
 from tests.stake.net import ROUND_S, SHEET, Net, grid, shared
 
 BUSY, SILENT, HEALTHY = "2,2", "2,3", "2,1"
@@ -76,7 +75,7 @@ def test_submissions_for_many_healthy_peers_do_not_hold_up_a_refill(unlimited):
 
 
 @pytest.mark.parametrize(("peer_count", "wiped"), [(1, False), (8, False), (8, True)])
-def test_a_flood_of_submissions_is_refused_or_acknowledged_within_30_rounds(request, peer_count, wiped):
+def test_a_flood_of_submissions_is_refused_or_acknowledged_within_30_rounds(peer_count, wiped):
     net = Net(grid(5), gps=("0,0", "0,4", "4,0", "4,4"))
     rng = random.Random(peer_count)
     net.tamper = lambda name, frames: [frame for frame in frames if rng.random() > 0.3]
@@ -95,8 +94,6 @@ def test_a_flood_of_submissions_is_refused_or_acknowledged_within_30_rounds(requ
             acknowledged = dict.fromkeys(output.acks, number) | acknowledged
     taken = [reading for reading in net.disks[BUSY] if reading.key]
     assert 30 < len(taken) < 100 and all(reading in acknowledged for reading in taken)
-    if wiped:
-        expect_failure(request, "refills go first, so a submission can wait over 30 rounds")
     assert all(acknowledged[reading] - reading.t_s / ROUND_S < 30 for reading in taken)
 
 

@@ -1,34 +1,56 @@
 """A link whose ends have both lost their disks has no earlier range, so a gap that it crosses would never show.
 
-Such stakes vouch for no ground until they are refilled, or for a day. By then the office, which has the earlier
-readings, has barred any gap, and handhelds can load its bars.
+A stake with two such links vouches for no ground until their histories are back, however long that takes.
+See journal/handhelds/a-wipe-hid-a-gap-after-a-day.md.
 """
 
+import contextlib
+import math
 from collections.abc import Iterable
 
 from icestake.stake.hazard_map.kept_bars import NEW_DISK_S, new_disk_until_s
 from icestake.stake.hazard_map.tears import FEWEST_TORN
-from icestake.stake.ledger.disk import Disk, peer_of
+from icestake.stake.ledger.disk import Changes, Disk, DiskError, peer_of
 from icestake.stake.ports import Reading
 from icestake.stake.radio.neighbours import Neighbours
 
 LATE_START_S = 3600.0  # an empty disk so early in a survey is taken for a late start, as that of a host
+CROSSED_SHARE = 0.2  # of its links: a gap beside a stake crosses more, and in a crowd some links are always new
 _SLOT = "amnesia until"
 
 
 class Amnesia:
-    def __init__(self, neighbours: Neighbours, disk: Disk, wiped_s: float | None) -> None:
-        """`wiped_s` is the time if the stake has just booted with an empty disk, and was not just planted."""
+    def __init__(self, neighbours: Neighbours, disk: Disk, wiped_s: float | None, may_be_new: bool = False) -> None:
+        """`wiped_s` is the time if the stake has just booted with an empty disk, and was not told of its planting.
+
+        One that is never told of that `may_be_new` all the same, and waits only for a day.
+        """
         wiped_s = wiped_s if wiped_s and wiped_s > LATE_START_S else None
-        self._neighbours, self._until_s = neighbours, new_disk_until_s(disk, wiped_s, _SLOT)
-        self._recalled: set[int] = set()  # the far ends of the links that have a reading from before
+        self._neighbours, self._disk, self._may_be_new = neighbours, disk, may_be_new
+        self._wiped_s = new_disk_until_s(disk, wiped_s, _SLOT) - NEW_DISK_S
+        self._first_s: dict[int, float] = {}  # of each link's readings, by address
 
     def take(self, readings: Iterable[Reading]) -> None:
-        older = (each for each in readings if each.t_s < self._until_s - NEW_DISK_S)
-        self._recalled.update(peer_of(each, self._neighbours.address) for each in older)
+        for reading in readings if self._wiped_s > -math.inf else ():
+            if (address := peer_of(reading, self._neighbours.address)) not in self._first_s:
+                self._first_s[address] = self._logged_s(address)
+            self._first_s[address] = min(self._first_s[address], reading.t_s)
 
     def could_hide_gap(self, now_s: float) -> bool:
-        if now_s >= self._until_s:
+        """A link that began over a day after the stake's first new one is taken to be new, and not forgotten."""
+        if self._wiped_s == -math.inf or (self._may_be_new and now_s >= self._wiped_s + NEW_DISK_S):
             return False
-        linked = {address for address, peer in self._neighbours.peers.items() if peer.link}
-        return len(linked - self._recalled) >= FEWEST_TORN
+        anew_s = [first_s for first_s in self._first_s.values() if first_s >= self._wiped_s]
+        until_s = min(anew_s, default=self._wiped_s if self._first_s else now_s) + NEW_DISK_S
+        is_blind = sum(first_s < until_s for first_s in anew_s) >= max(FEWEST_TORN, CROSSED_SHARE * len(self._first_s))
+        if not is_blind and now_s >= until_s:
+            self._wiped_s = -math.inf
+            with contextlib.suppress(DiskError):  # the ledger reports a failing disk
+                self._disk.commit(Changes(slots=[(_SLOT, b"")]))
+        return is_blind
+
+    def _logged_s(self, address: int) -> float:
+        with contextlib.suppress(DiskError):
+            own = (each for each in self._disk.log(address) if not each.is_copy(self._neighbours.address))
+            return next((each.reading.t_s for each in own), math.inf)
+        return math.inf

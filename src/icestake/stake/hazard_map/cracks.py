@@ -7,7 +7,7 @@ which may have lost its own. A new life also goes through the logs again, for th
 import contextlib
 import math
 import struct
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import groupby
 from statistics import median_low
 
@@ -52,10 +52,11 @@ CLOSED_M, CLOSED_SIGMAS = 0.5, 2.5  # nor has one that is longer than before by 
 MOST_LINKS = MAX_PEERS + MAX_STRAYS
 SOON_ROUNDS = 12  # until it looks through readings that came late
 VOTING_ROUNDS = 5 * tears.VOTE_ROUNDS  # after a step, the links are counted in every wake for so long
+COMPARED_ROUNDS = 2 * VOTING_ROUNDS  # from a life's first reading, until any step from an undated range is judged
 WARNED_ROUNDS = 80  # after a neighbour has told of an open link; it does so again in each edition
 SHARP_ALONE, SHARP_WARNED, SHARP_SUSPECTED = 4.0, 2.0, -1.0  # in variances: by which a slow crack must beat a band
 STRANGERS = 3  # with so many peers, and none that it knew when it raised them, a stake has been carried elsewhere
-_SLOT, _COMPANY_SLOT = "opening", "opening company"
+_SLOT, _COMPANY_SLOT, _UNDATED_SLOT = "opening", "opening company", "undated ranges"
 _GAP, _ADDRESS = struct.Struct("<Qd"), struct.Struct("<Q")
 
 
@@ -69,9 +70,13 @@ class CrackWatch:
         # The standing alarms: each link's range before it opened. It is negative if the crack's slip shrinks the link.
         self._closed_m: dict[int, float] = {}
         self._company: set[int] = set()
+        # The first ranges of links that no log has, until readings have been compared with them; and when that is.
+        self._undated_m: dict[int, float] = {}
+        self._compared_s = math.inf
         with contextlib.suppress(DiskError, struct.error):
             self._closed_m = dict(_GAP.iter_unpack(disk.slot(_SLOT)))
             self._company = {each for (each,) in _ADDRESS.iter_unpack(disk.slot(_COMPANY_SLOT))}
+            self._undated_m = dict(_GAP.iter_unpack(disk.slot(_UNDATED_SLOT)))
         for address in self._closed_m:
             alarms.set(address, "opening", True)
         self._saved = dict(self._closed_m)
@@ -89,8 +94,25 @@ class CrackWatch:
         self._warned_s = -math.inf  # until then
         self._look_s = self._voting_s = self.due_s = 0.0
 
-    def take(self, readings: Iterable[Reading], now_s: float) -> None:
+    def take(self, readings: Sequence[Reading], now_s: float) -> None:
         """All that the ledger gives, whether or not the stake has been moved since."""
+        if readings and self._undated_m and self._neighbours.round:
+            self._compared_s = min(self._compared_s, now_s + COMPARED_ROUNDS * self._model.round_s)
+        self._take(readings, now_s)
+
+    def take_undated(self, results: Sequence[Reading], now_s: float) -> None:
+        """Those that are in no log. A link's first is kept, or a gap that opened in a restart would never show."""
+        firsts_m = {each.b: each.range_m for each in results if each.b not in self._histories}
+        self._take(results, now_s)
+        if firsts_m.keys() - self._undated_m.keys() and len(self._undated_m) < MOST_LINKS:
+            self._keep_undated(firsts_m | self._undated_m)
+
+    def _keep_undated(self, ranges_m: dict[int, float]) -> None:
+        self._undated_m, self._compared_s = ranges_m, math.inf
+        with contextlib.suppress(DiskError):  # the ledger reports a failing disk
+            self._disk.commit(Changes(slots=[(_UNDATED_SLOT, b"".join(_GAP.pack(*each) for each in ranges_m.items()))]))
+
+    def _take(self, readings: Iterable[Reading], now_s: float) -> None:
         for reading in sorted(readings, key=lambda each: each.t_s):
             address = peer_of(reading, self._neighbours.address)
             steps = history.steps if (history := self._histories.get(address)) else None
@@ -198,6 +220,8 @@ class CrackWatch:
         for address in sorted(before | standing.keys()):
             self._alarms.set(address, "opening", address in self._closed_m)
         self._save()
+        if now_s >= self._compared_s:
+            self._keep_undated({})
         is_warned = bool(self._closed_m) or now_s < self._warned_s
         accuses, tag = self.suspicions.accuses, self._vicinity.tag
         doubted = {each for each in offsets if is_warned or accuses(now_s, each & TAG, tag)}
@@ -267,6 +291,9 @@ class CrackWatch:
     def _add(self, address: int, reading: Reading) -> bool:
         if not self._neighbours.plausible(reading.range_m):
             return True
+        if address not in self._histories and (first_m := self._undated_m.get(address)) is not None:
+            first = Reading(self._neighbours.address, address, reading.first_s - self._model.round_s, first_m)
+            self._histories[address] = History(self._model, first)
         if history := self._histories.get(address):
             return history.take(reading)
         self._histories[address] = History(self._model, reading)

@@ -73,8 +73,9 @@ class Mapper:
         unheard: Callable[[], dict[int, float]] = dict,
         was_moved: bool = False,
         wiped_s: float | None = None,
+        may_be_new: bool = False,
     ) -> None:
-        self._new_disk_until_s, self._amnesia = new_disk_until_s, Amnesia(neighbours, disk, wiped_s)
+        self._new_disk_until_s, self._amnesia = new_disk_until_s, Amnesia(neighbours, disk, wiped_s, may_be_new)
         self._standing, self._survey, self._is_on = alarms.standing, survey, is_on
         self._grid, self._calendar, self._round_s = Grid(model), Calendar(model), model.round_s
         bearings = Bearings(disk, self._grid.cell_m, was_moved)
@@ -143,6 +144,11 @@ class Mapper:
         """Takes the stake's readings, in which it looks for cracks."""
         self._cracks.take(readings, now_s)
         self._amnesia.take(readings)
+        self._due_s = min(self._due_s, self._cracks.due_s)
+
+    def take_undated(self, results: Sequence[Reading], now_s: float) -> None:
+        """The same for results by a time that is not proven."""
+        self._cracks.take_undated(results, now_s)
         self._due_s = min(self._due_s, self._cracks.due_s)
 
     def to_range(self, now_s: float) -> list[Peer]:

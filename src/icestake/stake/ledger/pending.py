@@ -382,9 +382,11 @@ class Outbox:
             old_s = now_s  # a queue that was taken before the loss was known has less time than the refill
         parts = [(link, lane, each) for link, lane in ready for each in self._parts(link, lane, now_s)]
         parts.sort(key=lambda part: _turn(part, self._own, old_s))
-        if self.is_spread:
-            parts.sort(key=lambda part: _turn(part, self._own, old_s)[0] > 0 and not self._goes_first(part, now_s))
         parts.sort(key=lambda part: -self._need(part, now_s))
+        if self.is_spread:
+            lost_s = (link.doubted_s - link.unknown_s for link, lane in ready if lane is link.repairs and lane.size)
+            refilled_s = min((each for each in lost_s if each > NEVER), default=now_s) + REFILL_ROUNDS * self._round_s
+            parts.sort(key=lambda part: not self._goes_first(part, now_s, refilled_s))
         for link, lane, readings in parts:
             if room - len(section) > wire.BATCH_BYTES + 2:
                 record, readings = self._pack(link, lane, readings, room - len(section), is_first=not section)
@@ -403,12 +405,13 @@ class Outbox:
             return 0
         return 2 if (is_lacking or readings) and not self._means.shared_bps else 1
 
-    def _goes_first(self, part: _Part, now_s: float) -> bool:
-        """Whether it is a submission that needs a try in every frame to be acknowledged in time."""
+    def _goes_first(self, part: _Part, now_s: float, refilled_s: float) -> bool:
+        """Whether it is a submission that needs a try in every frame, and is due before the refills are."""
         link, lane, readings = part
         if lane is not link.offers or not readings[0].key or link.stalled:
             return False
-        return FIRST_ROUNDS[0] <= (now_s - link.offered_s[readings[0]]) / self._round_s < FIRST_ROUNDS[1]
+        from_s, due_s = (link.offered_s[readings[0]] + rounds * self._round_s for rounds in FIRST_ROUNDS)
+        return from_s <= now_s < due_s <= refilled_s
 
     def _changed(self) -> None:
         self.quiet_until_s, self._times = -math.inf, None

@@ -1,6 +1,6 @@
-"""Ranges a stake's links while the proof of its time is overdue, so that a gap that opens meanwhile is still found.
+"""Ranges a stake's links until its time is proven, so that a gap that opens meanwhile is still found.
 
-Its results are no readings: they are never stored, sent or used in an estimate. Only the search for cracks takes them,
+Its results are no readings: they are never dated, sent or used in an estimate. Only the search for cracks takes them,
 which needs their order and spacing, and the boot timer gives those. See journal/clocks/a-vigil-until-the-proof.md.
 """
 
@@ -16,14 +16,15 @@ from icestake.stake.radio.neighbours import Neighbours
 from icestake.stake.schedule.ranging import WATCH_LINKS, WATCH_ROUNDS, WATCH_SHARE, YOUNG_RESULTS
 from icestake.stake.schedule.speaker import Speaker
 
-OVERDUE_ROUNDS = 30  # three fixes' worth. In a survey of 2,500, nine stakes in ten have the proof by round 5
+FIRST_ROUNDS = 3  # then it takes one range of each link that has none. Half of 2,500 stakes have the proof by then
+OVERDUE_ROUNDS = 30  # three fixes' worth. Links with readings wait so long, and so do all of a crowd's listeners
 CHANGED_SIGMAS = 5.0  # of one result: a link that differs so much from its last has all links checked ...
 CHECK_ROUNDS = 30  # ... but no more often than this, or a noisy radio would never rest
 SPARE_SHARE = 0.4  # of the bytes that frames can spare in a wake, as for routine results
 
 
 class Vigil:
-    """It tries a new link a few times running, and all links after a change. Otherwise they take turns."""
+    """It tries a new link until it answers, and all links a few times after a change. Otherwise they take turns."""
 
     def __init__(self, neighbours: Neighbours, means: Means, budget: Budget, speaker: Speaker, model: Model) -> None:
         self._neighbours, self._budget, self._speaker, self._model = neighbours, budget, speaker, model
@@ -37,9 +38,11 @@ class Vigil:
 
     def upcoming(self, now_s: float) -> list[tuple[float, int]]:
         """From when it wants a range to each address, most pressing first."""
-        if self._budget.available < self._model.sheet.ranging.question_bytes:
+        neighbours, is_overdue = self._neighbours, self._neighbours.round > OVERDUE_ROUNDS
+        is_time = is_overdue or (neighbours.round > FIRST_ROUNDS and not neighbours.listens)
+        if not is_time or self._budget.available < self._model.sheet.ranging.question_bytes:
             return []
-        present = [peer.address for peer in self._neighbours.present(now_s)]
+        present = [peer.address for peer in neighbours.present(now_s) if is_overdue or not peer.link]
         present.sort(key=lambda address: self._asked_s.get(address, -math.inf))
         if owed := [(now_s, address) for address in present if self._tries.get(address, 0) < YOUNG_RESULTS]:
             return owed
@@ -60,6 +63,8 @@ class Vigil:
         results, neighbours = [], self._neighbours
         for address, range_m in zip(self._asked, ranges_m, strict=True):
             if range_m is not None and neighbours.plausible(range_m):
+                if address not in self._last_m:
+                    self._tries[address] = YOUNG_RESULTS
                 change_m, self._last_m[address] = range_m - self._last_m.get(address, range_m), range_m
                 self._has_changed |= abs(change_m) > CHANGED_SIGMAS * noise_m(self._model)
                 results.append(Reading(neighbours.address, address, float(round(now_s)), range_m))

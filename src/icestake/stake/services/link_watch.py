@@ -14,7 +14,7 @@ from icestake.stake.radio.neighbours import Neighbours, Peer
 from icestake.stake.radio.wire import Message
 from icestake.stake.schedule.planner import Effort, Planner
 from icestake.stake.schedule.ranging import Ranger
-from icestake.stake.schedule.vigil import OVERDUE_ROUNDS, Vigil
+from icestake.stake.schedule.vigil import Vigil
 from icestake.stake.services.locator import Locator
 
 
@@ -43,7 +43,7 @@ class LinkWatch:
     @property
     def _keeps_vigil(self) -> bool:
         """Never for a field log, whose rows come once and must become readings."""
-        return not (self._clock.is_proven or self._model.replayed) and self._neighbours.round > OVERDUE_ROUNDS
+        return not (self._clock.is_proven or self._model.replayed)
 
     def hear(self, now_s: float, messages: list[Message], all_heard: list[Message]) -> None:
         """`all_heard` also has the messages whose time does not agree."""
@@ -86,7 +86,7 @@ class LinkWatch:
         """Takes one result for each address chosen. Returns whether the ledger has new readings to sync."""
         ranger, mapper, unranged = self._ranger, self._mapper, self._unranged
         if self._keeps_vigil:
-            mapper.take(self._vigil.take(now_s, ranges_m), now_s)
+            mapper.take_undated(self._vigil.take(now_s, ranges_m), now_s)
             ranges_m = ()
         has_readings = ranger.take(now_s, ranges_m, seat)
         locator.displacement.take(now_s, ranger.results)
