@@ -4,9 +4,11 @@ import json
 import zlib
 from typing import Any
 
+_encode = json.JSONEncoder(separators=(",", ":")).encode
+
 
 def checked_line(value: object) -> bytes:
-    text = json.dumps(value, separators=(",", ":")).encode()
+    text = _encode(value).encode()
     return b"%s %08x\n" % (text, zlib.crc32(text))
 
 

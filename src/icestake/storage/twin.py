@@ -55,33 +55,52 @@ class Twin:
 
     def __init__(self, disk: Path) -> None:
         self.path = Path(f"{disk}{ENDING}")
+        self._name = str(self.path)  # each page of pathlib and io that a forked stake uses costs it a copy
         self._left: object = None  # the file as the last write left it, if that worked
         self._end = self._most_bytes = 0
 
     @property
     def takes_more(self) -> bool:
         """If not, it must `begin` again."""
-        return self._end < self._most_bytes and self.path.exists() and self._left == _stamp(self.path)
+        return self._end < self._most_bytes and self._left is not None and self._left == _stamp(self._name)
 
     def begin(self, survey: bytes, commit: int, entries: Iterable[Entry]) -> None:
         self._left, mark = None, checked_line(survey.hex())
         content = bytes(MARGIN_BYTES) + b"\n" + mark + _lines(commit, ((each, True) for each in entries)) + mark
         write_whole(self.path, content + bytes(MARGIN_BYTES))
-        self._left, self._end, self._most_bytes = _stamp(self.path), len(content), 2 * len(content) + _SLACK_BYTES
+        self._left, self._end, self._most_bytes = _stamp(self._name), len(content), 2 * len(content) + _SLACK_BYTES
 
     def append(self, commit: int, rows: Iterable[Row]) -> None:
         self._left, lines = None, _lines(commit, rows)
-        with self.path.open("r+b", buffering=0) as file:
-            is_short = os.fstat(file.fileno()).st_size < self._end + len(lines) + MARGIN_BYTES
-            write_at(file.fileno(), lines + bytes(2 * MARGIN_BYTES * is_short), self._end)
-            os.fsync(file.fileno())
-        self._left, self._end = _stamp(self.path), self._end + len(lines)
+        fd = os.open(self._name, os.O_RDWR)
+        try:
+            is_short = os.fstat(fd).st_size < self._end + len(lines) + MARGIN_BYTES
+            write_at(fd, lines + bytes(2 * MARGIN_BYTES * is_short), self._end)
+            os.fsync(fd)
+        finally:
+            os.close(fd)
+        self._left, self._end = _stamp(self._name), self._end + len(lines)
+
+
+class RehearsedTwin(Twin):
+    """The same code on a file in memory, for as long as that is open."""
+
+    def __init__(self, fd: int) -> None:
+        super().__init__(Path(os.devnull))
+        self._name, self._most_bytes = f"/proc/self/fd/{fd}", _SLACK_BYTES
+        self._left = _stamp(self._name)
+
+    def begin(self, survey: bytes, commit: int, entries: Iterable[Entry]) -> None:
+        self.append(commit, ((each, True) for each in entries))
 
 
 def _lines(commit: int, rows: Iterable[Row]) -> bytes:
     return b"".join(checked_line([commit, is_held, *entry]) for entry, is_held in rows)
 
 
-def _stamp(path: Path) -> object:
-    found = path.stat()
+def _stamp(name: str) -> object:
+    try:
+        found = os.stat(name)
+    except FileNotFoundError:
+        return None
     return found.st_dev, found.st_ino, found.st_size, found.st_mtime_ns

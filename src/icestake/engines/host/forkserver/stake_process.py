@@ -9,6 +9,7 @@ import traceback
 from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
 from itertools import takewhile
+from pathlib import Path
 from typing import Any
 
 from icestake.engines.host import channel, system
@@ -18,8 +19,9 @@ from icestake.engines.script import Script
 from icestake.errors import LaterError, UserError
 from icestake.stake.ledger.disk import DiskError
 from icestake.stake.ports import Fix, Gauges, Reading, StakeConfig, address, frames_of
-from icestake.storage.card import LoneHostDisk
+from icestake.storage.card import CardDisk, LoneHostDisk
 from icestake.storage.sqlite import SqliteDisk
+from icestake.storage.twin import RehearsedTwin
 
 Row = tuple[Any, ...]
 
@@ -217,6 +219,15 @@ class _RehearsalDisk(SqliteDisk):
         self._prepare(self._connection)
 
 
+class _RehearsalCard(CardDisk):
+    """The same with a twin, in the file in memory that `fd` names."""
+
+    def __init__(self, stake_id: str, fd: int) -> None:
+        super().__init__(Path(f"{os.devnull}/{address(stake_id):012x}"), b"")
+        self._twin, self._connection = RehearsedTwin(fd), sqlite3.connect(":memory:", isolation_level=None)
+        self._prepare(self._connection)
+
+
 def rehearse(make_stake: Callable[..., Any], script: Script) -> None:
     """Runs the stake's code, SQLite and the socket's messages before the fork, with no file touched."""
     messages: list[Row] = [("boot", script.config, "", 0.0)]
@@ -224,7 +235,12 @@ def rehearse(make_stake: Callable[..., Any], script: Script) -> None:
         messages.append(("wake", now_s, [each.t_s for each in frames], [each.payload for each in frames], [], now_s))
         messages += [("ranged", ranges_m)] * bool(ranges_m)
     ours, theirs = socket.socketpair()
-    with ours, theirs, closing(_RehearsalDisk(script.config.id)) as disk:
+    with (
+        ours,
+        theirs,
+        open(os.memfd_create("twin"), "rb") as twin,
+        closing(_RehearsalCard(script.config.id, twin.fileno())) as disk,
+    ):
         process = StakeProcess(theirs.fileno(), make_stake, script, lambda _: disk)
         incoming = channel.receive(theirs.fileno())
         for message in (*messages, ("ask", 0)):
