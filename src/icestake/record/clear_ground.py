@@ -9,6 +9,7 @@ from scipy.sparse import coo_array
 from scipy.sparse.csgraph import shortest_path
 from scipy.spatial import KDTree
 
+from icestake.record.ahead_share import Drive
 from icestake.record.handhelds import TABLE, handheld_rows, most_held_rounds
 from icestake.record.machines import UNKNOWN
 from icestake.record.promises.budget import WINDOW_S
@@ -16,6 +17,7 @@ from icestake.record.run import Run
 from icestake.record.scores import Scores
 from icestake.world.guests import nearest_stake
 from icestake.world.settings import HandheldTable
+from icestake.world.trips import trip_of
 
 MOST_UNSAFE = 1e-3  # of the stake-rounds on a handheld's clear ground
 NEWS_ROUNDS, HOPS_A_ROUND, MOST_NEWS_ROUNDS = 2, 2, 15  # that the news of an unusable stake may take to a handheld
@@ -62,14 +64,15 @@ class ClearGround:
         run, usable = self._run, scores.usable
         is_unplanted = run.scenario.stakes.planted_s > run.ends_s[first : first + len(usable), None]
         seeking, history = self._seek(first, usable), np.vstack([self._earlier, usable | is_unplanted])
+        lasts = {}  # a round is judged at its end, so by each handheld's last row in it
         while (row := self._next) and (index := run.rounds_by(row["t_s"]) - first) < len(usable):
             self._teams[row["handheld"]].take(row)
-            if run.has_truth:
-                recent = history[: len(self._earlier) + index + 1][-MOST_NEWS_ROUNDS - 1 :]
-                xy = run.scenario.ice.positions(float(run.ends_s[first + index]))
-                now = _Round(xy, scores.counted[index], scores.covered[index], seeking[index], usable[index], recent)
-                self._teams[row["handheld"]].judge(row["clear"], now)
-            self._next = next(self._rows, None)
+            lasts[index, row["handheld"]], self._next = row, next(self._rows, None)
+        for (index, name), row in lasts.items() if run.has_truth else ():
+            recent = history[: len(self._earlier) + index + 1][-MOST_NEWS_ROUNDS - 1 :]
+            xy = run.scenario.ice.positions(float(run.ends_s[first + index]))
+            now = _Round(xy, scores.counted[index], scores.covered[index], seeking[index], usable[index], recent)
+            self._teams[name].judge(row["clear"], row["t_s"], now)
         self._earlier = history[-MOST_NEWS_ROUNDS:].copy()
         self._usable += int(usable.sum())
         self._usable_outside += int((usable & ~scores.covered).sum())
@@ -111,15 +114,28 @@ class ClearGround:
 def clear_shares(run: Run, central: Callable[[list[float]], Iterable[shapely.Geometry]]) -> dict[str, Any]:
     """The share of planted stakes that truly stand on clear ground: of the `central` map, and of each handheld.
 
-    A handheld's is of the stakes within `NEARBY_M`, in those of the rounds in which it was on.
+    A standing handheld's is of the stakes within `NEARBY_M`, in those of the rounds in which it was on.
+    One that drives has its ahead share instead, for which the central map is drawn in as many more rounds.
     """
     scenario = run.scenario
     rounds = np.unique(((np.arange(CLEAR_SAMPLES) + 0.5) * run.rounds / CLEAR_SAMPLES).astype(int)).tolist()
-    rows = handheld_rows(run.record.runs if scenario.handhelds else [])
-    drawn = {(row["handheld"], index): row["clear"] for row in rows if (index := run.rounds_by(row["t_s"])) in rounds}
+    trips = {table.id: trip_of(table, scenario.map_scale) for table in scenario.handhelds if table.route}
+    drawn, driving = {}, []
+    for row in handheld_rows(run.record.runs if scenario.handhelds else []):
+        if (index := run.rounds_by(row["t_s"])) in rounds and row["handheld"] not in trips:
+            drawn[row["handheld"], index] = row["clear"]
+        elif index < run.rounds and row["handheld"] in trips and trips[row["handheld"]].is_driving(row["t_s"]):
+            driving.append(row)
+    middles = ((np.arange(CLEAR_SAMPLES if driving else 0) + 0.5) * len(driving) / CLEAR_SAMPLES).astype(int)
+    all_rounds = sorted({*rounds, *(run.rounds_by(driving[each]["t_s"]) for each in middles)})
+    drives = {name: Drive(trip, scenario.map_scale) for name, trip in trips.items()}
     whole, nearby = np.zeros(2), {table.id: np.zeros(3) for table in scenario.handhelds}
-    times_s = run.ends_s[rounds].tolist()
-    for index, t_s, clear in zip(rounds, times_s, central(times_s), strict=True):
+    times_s = run.ends_s[all_rounds].tolist()
+    for index, t_s, clear in zip(all_rounds, times_s, central(times_s), strict=True):
+        for drive in drives.values():
+            drive.see_central(t_s, clear)
+        if index not in rounds:
+            continue
         xy = scenario.ice.positions(t_s)[scenario.stakes.planted_s <= t_s]
         is_clear = shapely.contains_xy(clear, *xy.T)
         whole += is_clear.sum(), len(xy)
@@ -133,7 +149,13 @@ def clear_shares(run: Run, central: Callable[[list[float]], Iterable[shapely.Geo
         for name, (own, due, stakes) in nearby.items()
         if stakes
     ]
-    return {"central": whole[0] / max(whole[1], 1), "times_s": times_s, "handhelds": handhelds}
+    ahead = [
+        {"id": name, **figures}
+        for name, drive in drives.items()
+        if (figures := drive.figures(row for row in driving if row["handheld"] == name))
+    ]
+    shares = {"central": whole[0] / max(whole[1], 1), "times_s": run.ends_s[rounds].tolist(), "handhelds": handhelds}
+    return shares | ({"ahead": ahead} if trips else {})
 
 
 def _unwritten_rounds(run: Run, x: float, y: float) -> int:
@@ -176,6 +198,7 @@ def _unusable_rounds(usable: np.ndarray, stakes: np.ndarray) -> np.ndarray:
 class _Team:
     def __init__(self, run: Run, table: HandheldTable) -> None:
         self._run, self._table, self._counts = run, table, np.zeros(len(_COUNTS), np.int64)
+        self._trip = trip_of(table, run.scenario.map_scale)
         self._times_s, self._spent = list[float](), [0]
         self._drawn, self._clear = b"", shapely.MultiPolygon()
 
@@ -183,8 +206,8 @@ class _Team:
         self._times_s.append(row["t_s"])
         self._spent.append(row["bytes"])
 
-    def judge(self, drawn: bytes, now: _Round) -> None:
-        scenario, place, usable = self._run.scenario, (self._table.x, self._table.y), now.usable
+    def judge(self, drawn: bytes, t_s: float, now: _Round) -> None:
+        scenario, place, usable = self._run.scenario, self._trip.place(t_s), now.usable
         if drawn != self._drawn:
             self._drawn, self._clear = drawn, shapely.from_wkb(drawn)
             shapely.prepare(self._clear)
@@ -208,7 +231,7 @@ class _Team:
         return {
             "id": self._table.id,
             **figures,
-            "rounds": len(t_s),
+            "rounds": len(np.unique(t_s // run.round_s)),
             "rounds_missing": len(np.setdiff1d(due, t_s // run.round_s)),
             "peak_bytes_per_hour": int(peak),
             "safe": figures["unsafe"] <= MOST_UNSAFE * figures["stake_rounds"],

@@ -1,4 +1,4 @@
-"""The table handhelds/: the ground that each handheld would show as clear in each round."""
+"""The table handhelds/: the ground that each handheld would show as clear, in each round and as it drives."""
 
 import math
 import operator
@@ -25,10 +25,14 @@ SCHEMA = pa.schema(
         ("handheld", pa.string()),
         ("clear", pa.binary()),
         ("hazards", pa.binary()),
-        ("bytes", pa.int64()),  # that it sent in this round
+        ("bytes", pa.int64()),  # that it sent since its last row
+        ("x", pa.float64()),
+        ("y", pa.float64()),
     ]
 )
+_ADDED = {"x": None, "y": None}  # since release 0.10.0
 _FLUSH_ROUNDS = 10  # or a tenth of those so far, so that a long run makes few files
+_MOST_ROWS = 10_000
 
 
 def shape_of(chart: Chart, cells: np.ndarray) -> "shapely.MultiPolygon":
@@ -55,24 +59,26 @@ class HandheldLog:
         self._folder, self._prefix = run / TABLE, f"{name}-{secrets.token_hex(5)}"
         self._rows: list[dict[str, Any]] = []
         self._drawn: dict[str, tuple[object, dict[str, bytes]]] = {}
-        self._parts = self._written = 0
+        self._parts = self._rounds = self._held_rounds = 0
 
-    def take(self, t_s: float, name: str, handheld: "Handheld", sent_bytes: int) -> None:
+    def take(self, t_s: float, name: str, handheld: "Handheld", xy: tuple[float, float], sent_bytes: int = 0) -> None:
         if name not in self._drawn or self._drawn[name][0] != handheld.state():
             chart = handheld.chart()
             hazards = chart.lost | chart.opening
             masks = {"clear": (chart.until_s > t_s) & ~hazards, "hazards": hazards}
             self._drawn[name] = handheld.state(), {key: shape_of(chart, cells).wkb for key, cells in masks.items()}
-        self._rows.append({"t_s": t_s, "handheld": name, **self._drawn[name][1], "bytes": sent_bytes})
+        figures = {"bytes": sent_bytes, "x": xy[0], "y": xy[1]}
+        self._rows.append({"t_s": t_s, "handheld": name, **self._drawn[name][1], **figures})
 
     def end_round(self) -> None:
-        if self._is_live or len(self._rows) >= max(_FLUSH_ROUNDS * len(self._drawn), min(self._written // 10, 10_000)):
+        self._rounds, self._held_rounds = self._rounds + bool(self._rows), self._held_rounds + bool(self._rows)
+        if self._is_live or self._held_rounds >= most_held_rounds(self._rounds) or len(self._rows) >= _MOST_ROWS:
             self.flush()
 
     def flush(self) -> None:
         if self._rows:
             self._attempt(self._write)
-            self._parts, self._written, self._rows = self._parts + 1, self._written + len(self._rows), []
+            self._parts, self._held_rounds, self._rows = self._parts + 1, 0, []
 
     def _write(self) -> None:
         self._folder.mkdir(exist_ok=True)
@@ -97,6 +103,6 @@ def handheld_rows(runs: Iterable[Path]) -> Iterator[dict[str, Any]]:
     for first_s, path in sorted(parts):
         yield from (row for row in waiting if row["t_s"] < first_s)
         with parquet.reading(path) as file:
-            rows = [row for row in waiting if row["t_s"] >= first_s] + parquet.read_all(file, SCHEMA, {}).to_pylist()
-        waiting = sorted(rows, key=lambda row: row["t_s"])
+            rows = parquet.read_all(file, SCHEMA, _ADDED).to_pylist()
+        waiting = sorted([*(row for row in waiting if row["t_s"] >= first_s), *rows], key=lambda row: row["t_s"])
     yield from waiting

@@ -113,6 +113,9 @@ def _clear_share(shares: Data | None) -> Iterator[tuple[str, str]]:
         yield "clear share", f"{shares['central']:.3f} on the central map, in {len(shares['times_s'])} sampled rounds"
         for one in shares["handhelds"]:
             yield "  within 2 km", f"{one['share']:.3f} on handheld {one['id']!r}, against {one['central']:.3f}"
+        for one in shares.get("ahead", ()):
+            driven = f"it showed {one['driven_share']:.3f} of that ground as the team reached it"
+            yield "ahead share", f"{one['share']:.3f} on handheld {one['id']!r}; {driven}"
 
 
 def _crevasses(scores: Data | None) -> Iterator[tuple[str, str]]:

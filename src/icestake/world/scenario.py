@@ -26,11 +26,13 @@ from icestake.world.map_scale import TRUE_TO_SCALE, survey_scale
 from icestake.world.settings import GroundFiles, HandheldTable, Settings, designation_of
 from icestake.world.sidecars import sidecars
 from icestake.world.tables import Readings, Stakes, read_errors, read_readings, read_stakes, stakes_csv, without_padding
+from icestake.world.trips import trip_of
 from icestake.world.visits import Visit, visits
 
 SCENARIO_FILE = "scenario.toml"
 MAX_LINKS = 50_000_000
 _MARGIN_M = 1000.0
+_LONGEST_TRIP_M = 500_000.0
 _MOST_CLIMB = 2.0  # of the speed bound: a slope of 63 degrees
 _SPEED_ROUNDING = 1e-4  # a table that rounds vx and vy may pass the bound by this share
 
@@ -299,8 +301,11 @@ def _check_climbs(scenario: Scenario, bound_m_per_day: float, path: Path) -> Non
 def _check_handhelds(scenario: Scenario, path: Path) -> None:
     x0, y0, x1, y1 = scenario.box
     for table in scenario.handhelds:
-        if not (x0 <= table.x <= x1 and y0 <= table.y <= y1):
-            raise UserError(f"{path}: handheld {table.id!r} at {table.x:.0f}, {table.y:.0f} is {_outside(scenario)}")
+        for x, y in (table.x, table.y), *table.route:
+            if not (x0 <= x <= x1 and y0 <= y <= y1):
+                raise UserError(f"{path}: handheld {table.id!r} at {x:.0f}, {y:.0f} is {_outside(scenario)}")
+        if trip_of(table, scenario.map_scale).length_m > _LONGEST_TRIP_M:
+            raise UserError(f"{path}: the route of handheld {table.id!r} is over {_LONGEST_TRIP_M / 1000:.0f} km long")
 
 
 def _check_crowding(scenario: Scenario, path: Path) -> None:

@@ -156,6 +156,17 @@ class HandheldTable(Table):
     at_s: float = Field(default=0.0, ge=0)
     x: float
     y: float
+    route: list[Annotated[list[float], Field(min_length=2, max_length=2)]] = Field(default=[], max_length=10_000)
+    leave_s: float | None = None  # None: as it is switched on
+    speed_kmh: float = Field(default=30.0, gt=0, le=200)
+
+    @model_validator(mode="after")
+    def _check_trip(self) -> Self:
+        if not self.route and (idle := sorted({"leave_s", "speed_kmh"} & self.model_fields_set)):
+            raise ValueError(f"{idle[0]} needs a route")
+        if self.leave_s is not None and self.leave_s < self.at_s:
+            raise ValueError("leave_s is before at_s, when the handheld is switched on")
+        return self
 
 
 class Settings(Table):

@@ -13,11 +13,11 @@ from icestake.engines.air.ports import RadioPort, SensorPort, gga, rmc
 from icestake.engines.device.clock import Clock
 from icestake.engines.device.radio import pack
 from icestake.engines.device.sleep_lines import Hold, unpack_sleep, unpack_windows
-from icestake.stake.ports import Frame, Sleep, address, ranging_address
+from icestake.stake.ports import Frame, Sleep, ranging_address
 from icestake.world import dozing
 from icestake.world.datum import from_degrees
 from icestake.world.emulator import Emulator, Wakes
-from icestake.world.guests import Guest, Guests
+from icestake.world.guests import Guest, Guests, radio_address
 from icestake.world.instruments import altitudes_m
 from icestake.world.scenario import Scenario
 from icestake.world.schedule import SLOTS, step_start_s
@@ -193,8 +193,8 @@ class AirServer:
             x, y = map(float, team.place_file.read_text(encoding="utf-8-sig").split(","))
             xy = (x, y) if x0 <= x <= x1 and y0 <= y <= y1 else xy
         if team.guest is None or xy != team.xy:
-            team.xy, team.guest = xy, self._guests.admit(*xy, address(f"handheld {team.name}"))
-        self._tell_place(team.kit, *xy, t_s)
+            team.xy, team.guest = xy, self._guests.admit(*xy, radio_address(team.name))
+        self._tell_place(team.kit, *team.guest.trip.place(t_s), t_s)
 
     def _hand_over(self, kit: Kit, frames: Sequence[Frame], ahead_s: float = 0.0) -> None:
         """The frames are stamped by a clock that is `ahead_s` ahead."""
