@@ -41,18 +41,19 @@ class Trial(NamedTuple):
         """On its last day; and the part of each gap that is wide enough, where its ice then is."""
         if not (run := folder / self.name / "run").exists():
             season = draw(self.seed, _STAKES, self.day, 0, 60, self.data)
-            season.settings["crevasse"] = self._gaps(season.stakes.xy)
+            season.settings["crevasse"] = self.gaps(season.stakes.xy)
             write_record(load_scenario(season.write(run.parent)), run)
         scenario, moment = load_scenario(run.with_name("scenario.toml")), Survey([run]).at()
-        return moment, _wide_parts(scenario, self.width_m, moment.t_s)
+        return moment, wide_parts(scenario, self.width_m, moment.t_s)
 
-    def _gaps(self, xy: np.ndarray) -> list[dict[str, Any]]:
+    def gaps(self, xy: np.ndarray, slip: float = 0.0) -> list[dict[str, Any]]:
         """At any place and angle, so some lie in ice that shrinks. Each grows evenly from a day in the first third."""
         rng, tables = np.random.default_rng([self.seed, self.day]), []
         count, side_by_side = {"sound": (0, 0), "single": (_SINGLES, 1), "field": (_FIELDS, _GAPS_A_FIELD)}[self.kind]
         around = sites.neighbour_counts(xy, xy, _HALF_M)
         inland = xy[around >= np.quantile(around, 0.4)]
-        growth = [{"at_s": (self.day - _NEWS_DAYS) * DAY_S, "opening_m": _AT_THE_WIDEST * self.width_m}]
+        widest_m = _AT_THE_WIDEST * self.width_m
+        growth = [{"at_s": (self.day - _NEWS_DAYS) * DAY_S, "opening_m": widest_m, "slip_m": slip * widest_m}]
         for middle in inland[sites.farthest(inland, count, rng.choice(inland, 1))] @ (1, 1j) if count else ():
             turn, apart_m = np.exp(2j * np.pi * rng.random()), rng.uniform(*_APART_M)
             middle, start_s = middle + complex(*rng.uniform(-20, 20, 2)), round(rng.uniform(0, self.day / 3) * DAY_S)
@@ -62,7 +63,7 @@ class Trial(NamedTuple):
         return tables
 
 
-def _wide_parts(scenario: Scenario, width_m: float, t_s: float) -> list[shapely.LineString]:
+def wide_parts(scenario: Scenario, width_m: float, t_s: float) -> list[shapely.LineString]:
     """Only those among the stakes."""
     xy, along, lines = scenario.ice.xy, np.linspace(-1, 1, 101), []
     carried = LinearNDInterpolator(xy, scenario.ice.positions(t_s))

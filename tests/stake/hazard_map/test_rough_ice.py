@@ -6,11 +6,14 @@ import numpy as np
 import pytest
 
 from icestake.stake.core.alarms import Alarms
+from icestake.stake.hazard_map import cracks, history
 from icestake.stake.hazard_map.cracks import CrackWatch
+from icestake.stake.hazard_map.opening import uneven
 from icestake.stake.hazard_map.vicinity import Known
 from icestake.stake.ports import DAY_S, Reading
 from icestake.storage.memory import MemoryDisk
 from tests.stake.hazard_map.test_both_ends import BESIDE_A_CRACK, HERE, MODEL, OWN
+from tests.stake.hazard_map.test_cracks import HOUR_S, Glacier
 
 RING = np.exp(1j * np.pi * np.arange(12) / 6) * np.tile([48, 83], 6)
 CELL_M, SEEDS = MODEL.range_m / 4, range(20)
@@ -21,7 +24,7 @@ def raises(m_per_day, seed, is_warned):
 
 
 def watched(m_per_day, seed, is_warned=False, ice_m_per_day=0.0):
-    """`m_per_day` gives the speed along x, from x in metres."""
+    """`m_per_day` gives the speed along x, from x in metres. An imaginary part is along y."""
     rng, alarms = np.random.default_rng(seed), Alarms()
     places = RING * np.exp(1j * rng.uniform(0, 7)) + rng.uniform(-4, 4, (12, 2)) @ (1, 1j)
     known = {peer: Known(place=HERE + place / CELL_M) for peer, place in enumerate(places)}
@@ -59,3 +62,32 @@ def test_a_crack_that_is_too_slow_for_an_alarm_is_barred_once_it_is_wide(width_m
 @pytest.mark.parametrize("m_per_day", [lambda x: 0.0003 * np.maximum(x - 10, 0), lambda x: 0.0003 * x])
 def test_sound_ice_that_stretches_as_far_is_seldom_barred(m_per_day):
     assert sum(bool(watched(m_per_day, seed)[1].slipped) for seed in SEEDS) <= 2
+
+
+def slow_gap(x, slip, roughness):
+    """It is 2 m wide after two months, in flow that curves by so many metres in that time."""
+    return ((2 + 2j * slip) * (x > 20) + roughness * (x / 60) ** 2) / 60
+
+
+@pytest.mark.parametrize(("slip", "roughness"), [(0, 1.5), (0, 2j), (4, 0), (-4, 1.5)])
+def test_a_slow_gap_of_2_m_is_not_ruled_out_though_rough_ice_or_slip_hides_its_line(slip, roughness):
+    for seed in SEEDS:
+        _, watch = watched(lambda x: slow_gap(x, slip, roughness), seed, False, 3.0)
+        assert any(offset.real * CELL_M > 20 for offset in watch.unexplained(HERE))
+
+
+@pytest.mark.parametrize("strain", [0.2, -0.2, 0.4j])
+def test_an_even_strain_of_any_size_rules_a_gap_out(strain):
+    links = RING + strain * RING.real
+    assert not uneven(links / CELL_M, np.abs(links), np.abs(links) - np.abs(RING), np.ones(len(RING))).any()
+
+
+def test_a_handheld_does_not_show_a_slow_slipping_gap_that_raises_no_alarm(tmp_path, monkeypatch):
+    """It opens by 2 m and slips by 4. With nothing counting as fast, a day stands for the months that it takes."""
+    monkeypatch.setattr(cracks, "LEAST_M_PER_S", 1.0)
+    monkeypatch.setattr(history, "step_between", lambda *_: None)
+    growth = [{"at_s": 22 * HOUR_S, "opening_m": 2, "slip_m": 4}]
+    crevasse = [{"line": [[187, -900], [187, 1100]], "start_s": 3 * HOUR_S, "growth": growth}]
+    glacier = Glacier(tmp_path, 25, [], on_h=22, columns=6, round_s=300, crevasse=crevasse)
+    assert not glacier.raised
+    glacier.assert_barred_from(22)

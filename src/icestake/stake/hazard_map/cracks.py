@@ -17,6 +17,7 @@ from icestake.stake.core.alarms import Alarms
 from icestake.stake.hazard_map import tears
 from icestake.stake.hazard_map.history import History, Step
 from icestake.stake.hazard_map.opening import (
+    CHANGED_M,
     FEWEST_ACROSS,
     FEWEST_LINKS,
     LINK_SIGMAS,
@@ -25,6 +26,7 @@ from icestake.stake.hazard_map.opening import (
     crack,
     is_sharp,
     one_sided,
+    uneven,
 )
 from icestake.stake.hazard_map.suspicions import Suspicions
 from icestake.stake.hazard_map.vicinity import (
@@ -238,6 +240,20 @@ class CrackWatch:
             return set()
         least_m = max(2 * self._closed_within_m, median_low(changes_m.values()) / RIGID_SHARE)
         return {each for each, change_m in changes_m.items() if change_m > least_m}
+
+    def unexplained(self, own: complex) -> list[complex]:
+        """The offsets of the links across which a slow gap cannot be ruled out. It is 0 for an end without a place."""
+        offsets, links, unplaced = self._offsets(own), [], []
+        for address, each in self._histories.items():
+            if address in self._neighbours.peers and (crept_m := each.crept_m) is not None and not each.link.disputed:
+                if address in offsets:
+                    links.append((offsets[address], each.link.slant_m, crept_m, each.newest_s - each.first_s))
+                elif abs(crept_m) >= CHANGED_M:
+                    unplaced = [0j]
+        if all(abs(crept_m) < CHANGED_M for _, _, crept_m, _ in links):
+            return unplaced
+        columns = list(map(np.array, zip(*links, strict=True)))
+        return columns[0][uneven(*columns)].tolist() + unplaced
 
     def _wide_apart(self, offsets: dict[int, complex]) -> set[int]:
         """The links across a crack that is too slow for an alarm, and has become wide all the same."""

@@ -80,7 +80,7 @@ class _Trend:
 
 
 class History:
-    __slots__ = ("_link", "_model", "_readings", "_trend", "first_m", "first_s", "least_m", "steps")
+    __slots__ = ("_link", "_model", "_readings", "_stepped_m", "_trend", "first_m", "first_s", "least_m", "steps")
 
     def __init__(self, model: Model, first: Reading) -> None:
         self._model, self._readings, self._trend = model, [first], _Trend()
@@ -88,6 +88,7 @@ class History:
         self.first_s = first.t_s
         self.first_m = self.least_m = math.inf  # its first sure range, and the shortest that it has surely been
         self.steps: list[Step] = []
+        self._stepped_m = 0.0  # since that first range
 
     @property
     def newest_s(self) -> float:
@@ -115,12 +116,18 @@ class History:
             step = step_between(self._since_step(ranged[:place]), ranged[place:], self._model)
             if step and not (self.steps and _repeats(step, self.steps[-1])):
                 self.steps = [*self.steps[1 - MOST_STEPS :], step]
+                self._stepped_m += step.size_m * (self.first_m < math.inf)
         return True
 
     def _since_step(self, readings: list[Reading]) -> list[Reading]:
         """The newest of them. The filter would take part of a small step for a rate."""
         by_s, newest = self.steps[-1].by_s if self.steps else -math.inf, readings[-KEPT_READINGS:]
         return [each for each in newest if each.last_s >= by_s] or newest
+
+    @property
+    def crept_m(self) -> float | None:
+        """All that it has changed since its first sure range, but for its steps. None until it has had one."""
+        return self.link.slant_m - self._stepped_m - self.first_m if self.first_m < math.inf else None
 
     def whole_rate(self) -> tuple[float, float, float] | None:
         """The mean rate since its trend began, its error, and that time. None while the trend still remembers it."""

@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.hazard_map import drawing, frames, kept_bars, lease, tiles, vicinity
 from icestake.stake.hazard_map.amnesia import Amnesia
-from icestake.stake.hazard_map.atlas import HAZARDS, Atlas
+from icestake.stake.hazard_map.atlas import HAZARDS, MARGIN_CELLS, Atlas
 from icestake.stake.hazard_map.bearings import Bearings
 from icestake.stake.hazard_map.calendar import DRAW, SECOND_CALL, Calendar
 from icestake.stake.hazard_map.cracks import CrackWatch
@@ -473,6 +473,8 @@ class Mapper:
         self._atlas.note_drawing(must_relay := drawing.must_relay(around))
         self._mark_triangles(place, sheet)
         self._mark_suspected_links(now_s)
+        for offset in self._cracks.unexplained(place):
+            sheet.bar(tiles.DOUBT, place + offset / 2, MARGIN_CELLS, is_new=False)
         if now_s < self._new_disk_until_s and not self._has_gap_closed:
             sheet.bar(tiles.NEW_DISKS, place, RANGE_CELLS, is_new=False)
         if self._inherited.stands:

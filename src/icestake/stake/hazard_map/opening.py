@@ -23,6 +23,7 @@ HELD_SHARE, SHRUNK_SHARE = (
 )  # of the fastest rate: a link holds within the first, and shear shrinks one by more
 RIGID_SHARE, UNEVEN_SHARE = 0.25, 0.3  # the same: a bank's own links hold within it; no even strain fits within it
 SURE_SIGMAS, FEWEST_ROUND = 8.0, 4  # it takes so many links, of which the fastest rate is so many errors
+CHANGED_M, UNEVEN_M = 0.8, 0.4  # an even strain takes up about half of a gap, and no link need cross it squarely
 _UNKNOWNS = 5  # three of the strain, and two of the jump
 _NORMALS = np.repeat(np.exp(2j * np.pi * np.arange(18) / 18), 5)  # of the lines that are tried, and their distances
 _DISTANCES = np.tile(np.linspace(0.05, 0.65, 5) * RANGE_CELLS, 18)
@@ -36,6 +37,18 @@ def _even_strains(offsets: np.ndarray) -> np.ndarray:
     """What each of the three does to each link."""
     lengths = np.abs(offsets)
     return np.column_stack([lengths, (offsets**2).real / lengths, (offsets**2).imag / lengths])
+
+
+def uneven(offsets: np.ndarray, lengths_m: np.ndarray, changes_m: np.ndarray, spans_s: np.ndarray) -> np.ndarray:
+    """Which links have changed so much, and so unlike any even strain, that a gap of 2 m could lie across them.
+
+    It asks for no line, which rough ice or slip would hide. See journal/handhelds/slow-gaps-were-clear-by-radio.md.
+    """
+    rest_m = changes_m * (1 - changes_m / (2 * lengths_m))  # from the squares, which follow an even strain of any size
+    if len(offsets) > FEWEST_LINKS:
+        strains = _even_strains(offsets) * (spans_s / spans_s.max())[:, None]
+        rest_m = rest_m - strains @ np.linalg.lstsq(strains, rest_m)[0]
+    return (np.abs(changes_m) >= CHANGED_M) & (np.abs(rest_m) >= UNEVEN_M)
 
 
 class _Fits(NamedTuple):
