@@ -114,7 +114,7 @@ class Incarnation:
         self._beat = Beat(neighbours, anchors.beacons, tag(own), model)
         self._rousing = wire.rousing(own, framer.max_body > framer.whole_body)
         self._edition_span_s = math.inf, -math.inf if self._is_on_battery else math.inf
-        parts = neighbours, ledger, self._crowd, anchors, self.belief, locator.censor, self.displacement
+        parts = neighbours, outbox, ledger, self._crowd, anchors, self.belief, locator.censor, self.displacement
         self._reception = Reception(*parts, self._isolation, model, hears_beliefs="particles" not in without)
 
     def take_altitude(self, altitude_m: float) -> None:
@@ -158,7 +158,7 @@ class Incarnation:
         """Acts on what was heard. Returns the stakes to range. It `is_live` if this very wake brought anything."""
         now_s, messages = self._now_s, self._to_read
         clock, neighbours, anchors, ledger = self._clock, self.neighbours, self.anchors, self.ledger
-        self._outbox.round = neighbours.round
+        self._outbox.round, self._outbox.is_sprinting = neighbours.round, self._planner.sprint.is_on
         self.locator.begin_round(now_s)
         self._framer.tick = clock.tick
         self._alarms.set(self._address, "clock", clock.is_clock_wrong)
@@ -205,6 +205,8 @@ class Incarnation:
     def _rest(self, now_s: float, estimate: Estimate) -> None:
         """Ends a wake in which the survey ran, with what it wants of the next."""
         planner, beat = self._planner, self._beat
+        if planner.sprint.is_on:
+            planner.sprint.review(self.belief.choice.confirmed and self.anchors.has_all_baselines)
         if self._is_calm and not self._framer.has_gps:
             if not estimate.age_s:
                 beat.note_evidence(now_s)
@@ -323,7 +325,7 @@ class Incarnation:
             self.anchors.beacons.doubt_silent()
         self._framer.spacing = neighbours.review_spacing()
         self.locator.update(now_s, self._beat.needs_evidence)
-        self._reception.repeat(self._outbox)
+        self._reception.repeat()
         self.locator.offer(now_s)
         if self._isolation.wants_ranges:
             self._ranger.stir(now_s)

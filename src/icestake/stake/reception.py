@@ -17,6 +17,7 @@ from icestake.stake.schedule.stride import Stride
 
 MARGIN_ROUNDS = 15  # a neighbour that is back may also have lost every copy of a record from just before it left
 REPEAT_ROUNDS = 4  # however many neighbours come back at once, records are said again at most this often
+_OF_ANCHORS = wire.BEACONS, wire.TIE_POINT, wire.BASELINES
 
 
 class Reception:
@@ -25,6 +26,7 @@ class Reception:
     def __init__(
         self,
         neighbours: Neighbours,
+        outbox: Outbox,
         ledger: Ledger,
         crowd: Crowd,
         anchors: Anchors,
@@ -35,12 +37,13 @@ class Reception:
         model: Model,
         hears_beliefs: bool,
     ) -> None:
-        self._neighbours, self._ledger, self._crowd = neighbours, ledger, crowd
+        self._neighbours, self._outbox, self._ledger, self._crowd = neighbours, outbox, ledger, crowd
         self._anchors, self._belief, self._censor, self._round_s = anchors, belief, censor, model.round_s
         self._displacement, self._hears_beliefs = displacement, hears_beliefs
         self.missed: int | None = None  # the first round that some neighbour has not heard
         self._repeated, self._stride = -REPEAT_ROUNDS, Stride(model.round_s)
         self._bodies: list[tuple[Peer, bytes, float]] = []
+        self._early: list[tuple[Peer, int, bytes]] = []  # sections that wait for their sender's link
         self._readers: dict[int, Callable[[Peer, bytes], object]] = {
             wire.BEACONS: self._hear_beacons,
             wire.TIE_POINT: lambda _, body: anchors.beacons.hear_tie_points(body),
@@ -95,6 +98,10 @@ class Reception:
 
     def read(self, now_s: float) -> None:
         peers, readers = self._neighbours.peers, self._readers
+        early, self._early = self._early, []
+        for peer, kind, section in early:
+            if peers.get(peer.address) is peer:
+                self._read(peer, kind, section)
         for peer, body, t_s in self._bodies:
             if peers.get(peer.address) is peer:
                 sections = dict(wire.sections(body))
@@ -105,11 +112,19 @@ class Reception:
                         # It is carried on at a pace that is by the wake. Carried further, the mesh would ring.
                         self._neighbours.take_belief(peer, section, (now_s - t_s) / self._stride.rounds)
                     elif kind in readers:
-                        readers[kind](peer, section)
+                        self._read(peer, kind, section)
         self._bodies.clear()
 
-    def repeat(self, outbox: Outbox) -> None:
+    def _read(self, peer: Peer, kind: int, section: bytes) -> None:
+        """Word of an anchor counts only over a link. A sprint cannot wait for it to be repeated, so it is kept."""
+        if self._outbox.is_sprinting and not peer.flat_m and kind in _OF_ANCHORS:
+            self._early.append((peer, kind, section))
+        else:
+            self._readers[kind](peer, section)
+
+    def repeat(self) -> None:
         """Has the outbox say again what a neighbour has missed."""
+        outbox = self._outbox
         if self.missed is not None and outbox.round >= self._repeated + REPEAT_ROUNDS:
             outbox.repeat_since(self.missed)
             self.missed, self._repeated = None, outbox.round

@@ -14,6 +14,7 @@ import numpy as np
 
 from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS
 from icestake.stake.ports import ADDRESS_BYTES, Fix, Frame, Gauges, Logged, Pattern, Sleep, frames_of
+from icestake.stake.radio.bucket import can_sprint
 from icestake.world import lifecycle, schedule
 from icestake.world.answers import Answers
 from icestake.world.channel import Channel
@@ -102,6 +103,7 @@ class Emulator:
 
         self._places = dict(zip(self.rows.tolist(), own.tolist(), strict=True))
         self._wakeups = Wakeups(self._keys, own, self._clocks.rates, scenario.round_s)
+        self._is_prompt = scenario.readings is None and can_sprint(scenario.sheet.radio, scenario.round_s)
         self._relay_on = Patterns(len(known))
         self._to_relay: Signals | None = None
         self._inbox = Inbox(len(known), radio.collisions)
@@ -123,7 +125,9 @@ class Emulator:
         if isinstance(self._links, FieldLinks) and t_s >= FIRST_BOOT_ROUNDS * self._round_s:
             self._links.doubted_s = t_s
         self._switch_on(t_s)
-        self._switches = deque(event._replace(t_s=max(event.t_s, t_s)) for event in self._switches)
+        self._switches = deque(
+            each._replace(t_s=t_s, is_planting=False) if each.t_s < t_s else each for each in self._switches
+        )
         self._follow_switches(math.nextafter(t_s, math.inf))
         if self.windows and t_s:  # until their next word
             for stake in np.flatnonzero(~self._own).tolist():
@@ -391,6 +395,8 @@ class Emulator:
         while self._switches and self._switches[0].t_s < until_s:
             event = self._switches.popleft()
             self.switch(event.row, event.t_s, event.action == "boot")
+            if event.is_planting and self._is_prompt and event.row in self._places:
+                self._wakeups.hasten(self._places[event.row], event.t_s)
 
     def _review_air(self, stakes: np.ndarray, passed: Signals) -> None:
         """An exchange is answered at once, before its step's other senders are known. So it collides by chance.

@@ -10,6 +10,7 @@ import numpy as np
 
 from icestake.stake.ports import Sleep
 from icestake.world import dozing, schedule
+from icestake.world.draws import Of, uniform
 from icestake.world.patterns import Patterns
 from icestake.world.schedule import SLOTS
 
@@ -56,6 +57,11 @@ class Wakeups:
         due_s = min(self._true_s(stake, dozing.due_s(sleep, timer_s, self._round_s), t_s), latest_s)
         self._asked_s[stake] = self._due_s[stake] = due_s
         return min(math.ceil(due_s), latest_s) if due_s > t_s + 2 * self._round_s else due_s  # whole seconds pack well
+
+    def hasten(self, stake: int, booted_s: float) -> None:
+        """Has a stake that was just planted wake within a slot's time, so that its sprint can begin."""
+        slot_s = self._round_s / SLOTS
+        self.ask(stake, booted_s - slot_s, -slot_s, Sleep(slot_s * uniform(self._keys[[stake]], Of.WAKE).item()))
 
     def rouse(self, stake: int, at_s: float) -> None:
         if self._asked_s[stake] < math.inf:

@@ -48,9 +48,9 @@ class Rest:
         self._sleep: Sleep | None = None
         self._woke_s = self._due_s = self._slot_s = self._up_until_s = -math.inf
 
-    def begin(self) -> None:
-        """At a boot. The radio may still have an earlier life's windows."""
-        self._slot_s = self._clock.timer_s() + self._round_s * (random.random() - 1)
+    def begin(self, is_prompt: bool = False) -> None:
+        """At a boot, after which a sprint's first wake `is_prompt`. The radio may have an earlier life's windows."""
+        self._slot_s = self._clock.timer_s() + self._round_s * (random.random() * (not is_prompt) - 1)
         self._set_windows(None, None, 0.0)
 
     def news_from_s(self, timer_s: float) -> float:

@@ -39,7 +39,7 @@ from icestake.stake.clock import logbook
 from icestake.stake.clock.slew import QUEUE_S
 from icestake.stake.ledger.disk import DiskError
 from icestake.stake.ports import DAY_S, Frame, Gauges, Mark, MarkFinding, Pattern, Relaying, Sleep, StakeLike
-from icestake.stake.radio.bucket import WINDOW_S
+from icestake.stake.radio.bucket import WINDOW_S, can_sprint
 from icestake.world.dozing import check_sleep
 
 RANGING_SHARE = 0.5  # of a round: the longest wait for the radio's answers ...
@@ -96,6 +96,8 @@ def _run_until_changed(updates: Updates, clock: Clock, publish: Publish | None, 
         if told.receipt_key is None and config.office_key:
             log.warning("its file has no receipt_key of its own, so it keeps all readings until a crew collects them")
 
+        station.is_prompt = told.just_planted and can_sprint(told.sheet.radio, told.round_s)
+
         def make_stake(now_s: float) -> Stake:
             station.follow(updates, (stake := Stake(told, disk, now_s)).lend)
             radio.dating = Dating(stake.clock, stake.seed, station.booted_s)
@@ -126,6 +128,7 @@ class Station:
         self._listener, self._altimeter = listener, altimeter
         self.upkeep: Callable[[], socket.socket | None] = lambda: None  # before each wake; may give a new listener
         self.outlets: Outlets | None = None
+        self.is_prompt = False  # the stake was just planted, and may sprint
         self.is_proven: Callable[[], bool] = lambda: True  # the stake's time
         self._status = Status(config, clock, radio, receiver, altimeter)
         self._stake: StakeLike | None = None
@@ -166,7 +169,7 @@ class Station:
         now_s, self.booted_s = self._clock.now_s(), self._clock.timer_s()
         self._stake = stake = make_stake(now_s)
         self._poll(0.0, takes_requests=True)  # opens the ports
-        self._rest.begin()
+        self._rest.begin(self.is_prompt)
         self._rest.relay = partial(self._relay, cast(Relaying, stake))
         while True:
             self._rest.until_due()

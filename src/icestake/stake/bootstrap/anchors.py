@@ -74,6 +74,10 @@ class Anchors:
         return self._resected < self._first_resected + CHECK_ROUNDS
 
     @property
+    def has_all_baselines(self) -> bool:
+        return self.count >= len(self.beacons.held) > 0
+
+    @property
     def unchecked(self) -> bool:
         """The images rest on two first baselines, and a third may be on its way."""
         return self.count == 2 and self._early and not (self.behind_neck or self.own_fix)

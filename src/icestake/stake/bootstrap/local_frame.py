@@ -52,6 +52,7 @@ SMALL_SWAPS, SMALL_M = 2, 2.0  # such changes in a peer's list mean little to a 
 PATIENT_ROUNDS = 120  # ... so they wait until its patch is this old, or up to thrice: a storm puts all patches in step
 STEEP = 0.4  # a patch knows no heights, and would blame only those links of such steepness that err on the long side
 FRESH_ROUNDS, LINKING_ROUNDS = 3, 8  # a first list waits for a new peer's range; and at most, where frames collide
+LULL_WAKES, LINKING_WAKES = 5, 4  # a sprint waits at most so long for one more list or link, and for an answer
 EXPIRY_ROUNDS = 40  # how often a stake looks for links that have left its list by age alone
 
 
@@ -102,6 +103,7 @@ class LocalFrame:
         self.shunned: set[int] = set()  # the tags of new peers whose links fit no place that the mesh has for both
         self._builds = self._next_build = self._next_relist = self._wary_until = self._mixed_until = 0
         self._unaligned: set[Peer] = set()
+        self._most_links = self._link_round = self._list_round = 0  # and when a link last came, and a peer's list
 
     @property
     def aligned(self) -> int:
@@ -120,6 +122,7 @@ class LocalFrame:
         direct, sparse = owner == tag_of(peer.address), self._neighbours.sparse
         if (not direct and (not sparse or self._has_own_word(owner))) or owner in self._neighbours.unranged():
             return
+        self._list_round = self._neighbours.round
         old, self._lists[owner] = self._lists.pop(owner, None), body
         if old:
             self._compare(old.ranges(), body.ranges())
@@ -275,6 +278,10 @@ class LocalFrame:
         self._review_awaited()
         if self._shifted or self._gone or self.shunned or neighbours.unranged():
             self._review_shifts(now_s)
+        self._outbox.is_linking = self._outbox.is_sprinting and any(
+            peer.link is None and 0 < peer.asked > neighbours.round - LINKING_WAKES
+            for peer in neighbours.peers.values()
+        )
         neighbours.links_changed |= self._misstates_its_gaps()
         if overdue or neighbours.links_changed or neighbours.round >= self._next_relist:
             self._next_relist = neighbours.round + EXPIRY_ROUNDS
@@ -347,6 +354,10 @@ class LocalFrame:
     def _relist(self, now_s: float, overdue: bool) -> None:
         neighbours, listed = self._neighbours, self._listed
         ranges = {tag: range_m for tag, range_m in neighbours.range_list(now_s).items() if tag not in self._gone}
+        if len(ranges) > self._most_links:
+            self._most_links, self._link_round = len(ranges), neighbours.round
+        if self._awaits(neighbours.in_reach - len(ranges), self._link_round):
+            return
         fewest = 1 if self._mixed_until else 2  # one link places nobody, but its list ends that of a former place
         if len(ranges) < fewest or (not listed and self._awaits_links()):
             return
@@ -362,6 +373,11 @@ class LocalFrame:
             self._outbox.post(wire.RANGES, None, self._own_list.pack(), eager=2 if self.patch is None else 1)
             for peer in neighbours.peers.values():
                 peer.listed_m = ranges.get(tag_of(peer.address), 0.0)
+
+    def _awaits(self, missing: int, last_round: int) -> bool:
+        """In a sprint, a list or a patch waits for all its parts, or for a lull, so that it is sent only once."""
+        lull = self._neighbours.round - last_round
+        return self._outbox.is_sprinting and missing > 0 and lull <= missing and lull < LULL_WAKES
 
     def _awaits_links(self) -> bool:
         """Each link that comes after the first list costs a new list, and new patches and baselines all around.
@@ -382,6 +398,8 @@ class LocalFrame:
     def _ready(self) -> bool:
         """Waits a little for the peers' lists: a patch built without them would only have to be sent again."""
         missing = sum(tag not in self._lists for tag in self._listed)
+        if self._awaits(missing, self._list_round):
+            return False
         return bool(self._listed) and 3 * missing <= len(self._listed) * (1 if self._neighbours.round < 8 else 2)
 
     def _rebuild(self, now_s: float, is_refresh: bool) -> bool:
@@ -432,7 +450,7 @@ class LocalFrame:
         self.patch, self.edge = whole, edgeness(whole.points)
         head = struct.pack(f"<BB{len(self._nlos[:7])}H", self.id, len(self._nlos[:7]), *self._nlos[:7])
         record = head + pack_patch(sent, model)
-        if is_refresh and self.id == former_id and self._nlos == nlos:
+        if (is_refresh or self._outbox.is_sprinting) and self.id == former_id and self._nlos == nlos:
             self._outbox.renew(wire.PATCH, None, record)
         else:
             self._outbox.post(wire.PATCH, None, record, eager=2)

@@ -10,7 +10,7 @@ from icestake.stake.ledger.disk import Changes, Disk, DiskError
 from icestake.stake.ledger.slot import Slot
 from icestake.stake.model import Model
 from icestake.stake.ports import DAY_S
-from icestake.stake.radio.bucket import RUSH_S
+from icestake.stake.radio.bucket import given_s
 
 LEASE_ROUNDS = 20  # an entry is written at least this often
 UNKNOWN_DOWNTIME_S = 365 * DAY_S  # the longest that is allowed for
@@ -92,7 +92,8 @@ def at_boot(disk: Disk, clock_s: float, model: Model, tolerance_s: float, budget
     else:
         doubt_s = max(last.doubt_s, 0.0) + UNKNOWN_DOWNTIME_S
         lived_s = max(_last_wake_s(disk, last) - last.time_s, 0.0) / (1 + model.sheet.radio.clock_drift_ppm * 1e-6)
-        last = last._replace(doubt_s=doubt_s, budget_s=max(last.budget_s + lived_s, budget_s, RUSH_S))
+        budget_s = max(last.budget_s + lived_s, budget_s, given_s(model.sheet.radio, model.round_s))
+        last = last._replace(doubt_s=doubt_s, budget_s=budget_s)
     floor_s = last.time_s if evidence_s is None else max(last.time_s, evidence_s)
     offsets_s = [last.offset_s, 0.0] if abs(last.offset_s) > tolerance_s else [last.offset_s]  # it may have been mended
     earliest_s = max(floor_s, _last_wake_s(disk, last)) - 1.0

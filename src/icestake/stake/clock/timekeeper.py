@@ -25,7 +25,7 @@ from icestake.stake.ledger.disk import Disk
 from icestake.stake.model import Model
 from icestake.stake.ports import Estimate, Fix, Frame
 from icestake.stake.radio import wire
-from icestake.stake.radio.bucket import RUSH_S, WINDOW_S
+from icestake.stake.radio.bucket import WINDOW_S, given_s
 from icestake.stake.radio.transmitter import Transmitter
 
 LEAST_TOLERANCE_S = 20.0
@@ -50,8 +50,10 @@ def is_statement(message: wire.Message) -> bool:
 class Timekeeper:
     """In each wake: `wake`, `agreeing`, `settle`, then `refill`; and `vouch` for the estimate."""
 
-    def __init__(self, model: Model, disk: Disk, own_address: int, clock_s: float, budget_s: float = RUSH_S) -> None:
-        """`budget_s` is the least that the budget's time can be."""
+    def __init__(
+        self, model: Model, disk: Disk, own_address: int, clock_s: float, budget_s: float | None = None
+    ) -> None:
+        """`budget_s` is the least that the budget's time can be, if that is known."""
         radio, self._round_s, self._disk, self._own = model.sheet.radio, model.round_s, disk, own_address
         burst_bytes = radio.budget_bytes_per_hour * max(0.2, model.round_s / 3600) + radio.max_frame_bytes
         self._trip_s = radio.delay_s + radio.jitter_s / 2
@@ -62,6 +64,7 @@ class Timekeeper:
         self._slew = Slew(self._usual_s - max(apart_s - model.round_s / 4, 0.0) + self._tick_s, self._trip_s)
         self._drift, self._survey_radius_m = radio.clock_drift_ppm * 1e-6, model.box_radius_m
         self._lease_s = logbook.LEASE_ROUNDS * model.round_s
+        budget_s = given_s(radio, model.round_s) if budget_s is None else budget_s
         entry, is_guess = logbook.at_boot(disk, clock_s, model, self.tolerance_s, budget_s)
         self.now_s, self._offset_s, epoch, self._doubt_s, self._blind_s, self._budget_from_s, self._first_s = entry
         # The epoch never follows the neighbours' time, which a lost disk would forget. It counts on from the
@@ -118,7 +121,7 @@ class Timekeeper:
     def budget_s(self) -> float:
         """A time that no step touches, and that never runs fast. It counts from the planting.
 
-        A later life counts from `RUSH_S` at least, when all of the head start is owed. No clock can say otherwise.
+        A later life counts from `given_s` at least, when all of the head start is owed. No clock can say otherwise.
         """
         return self._budget_from_s + self._timer_s / (1 + self._drift)
 

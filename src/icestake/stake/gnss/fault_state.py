@@ -86,7 +86,7 @@ class FaultState:
         self._is_mesh_free = model.bound_m_per_s * model.round_s < FREE_M
         self.verdict = Verdict(checked=False)
         self.charge: Charge | None = None  # what a later life must know
-        self.rounds = 0  # since the first track began
+        self.rounds, self._counted_s = 0, -math.inf  # since the first track began. A sprint's quick wakes are none
         self.is_witnessed = False  # in this life
         self.was_checked = False  # the track on the disk, by an earlier life
         self.suspected_m = 0.0  # the part of the verdict's doubt that has evidence behind it
@@ -140,7 +140,9 @@ class FaultState:
 
     def follow(self, receiver: Receiver, now_s: float) -> None:
         """Takes each wake's track. A further jump may undo the one that convicted the receiver."""
-        last, self._followed, self.rounds = self._followed, receiver, self.rounds + 1
+        last, self._followed = self._followed, receiver
+        if not 0.0 < now_s - self._counted_s < 0.5 * self._model.round_s:
+            self.rounds, self._counted_s = self.rounds + 1, now_s
         if receiver is self._recalled and now_s < self._recalled_until_s:
             self._recalled, self._awaits_retrial, self._witnesses, self._jump = None, False, 0, 0j
             self.is_witnessed = True

@@ -128,8 +128,12 @@ class Witnesses(NamedTuple):
         return {slot for slot in silent if fix_at(beacons.table[slot], now_s, beacons.bound_m_per_s)[1] > most_m}
 
     def agree(self, fellows: Fellows) -> bool:
-        """Whether the baselines fit three fixes or more, and leave too few others for one side of a dispute."""
-        quorum = max(len(self.beacons.live()) - 1, WITNESSES + 1)
+        """Whether the baselines fit three fixes or more, and leave too few others for one side of a dispute.
+
+        Proven receivers have no sides, so the baselines that have yet to come are not waited for.
+        """
+        live = self.beacons.live()
+        quorum = max(len(fellows.slots if all(each.is_proven for each in live) else live) - 1, WITNESSES + 1)
         if len(fellows.slots) < quorum:
             return False
         (places, v, b), fixes = self._placed(fellows, 0.0)

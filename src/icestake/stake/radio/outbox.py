@@ -45,6 +45,9 @@ class Outbox:
         self._is_strained = is_strained
         self.is_shared = False  # they do so too while the map takes a share of the bytes
         self.is_missed = False  # neighbours ask after the stake, so it owes a frame even if its records must wait
+        # In a sprint, repeats would ride along eight times as often, and use up what later news needs. So none does.
+        self.is_sprinting = False
+        self.is_linking = False  # each of its wakes is then worth a frame, which draws the offers that were lost
         self._items: dict[tuple[int, Hashable], Item] = {}
         self.round = 0
         self.era = b""  # names the stake's mesh in every message that has coordinates in it, unless it is the first
@@ -111,6 +114,8 @@ class Outbox:
         due = [item for item in self._items.values() if item.due <= now]
         if not due:
             self._next_due = min((item.due for item in self._items.values()), default=now + 1)
+        if self.is_sprinting:
+            due = [item for item in due if item.sends < max(item.eager, 1)]
         due.sort(key=self._urgency)
         return due, any(item.sends < item.eager for item in due)
 

@@ -10,6 +10,7 @@ from enum import IntEnum
 from icestake.stake.model import Model
 from icestake.stake.ports import Frame, Sleep, StakeConfig, address
 from icestake.stake.radio.demands import Action, Agenda, Priority
+from icestake.stake.schedule.sprint import Sprint
 from icestake.stake.schedule.stride import DEAF_ROUNDS, Stride
 from icestake.stake.schedule.timetable import Surroundings, Timetable, has_windows, takes_turns
 
@@ -34,6 +35,8 @@ class Planner:
         is_timed = self.may_sleep and (takes_turns(model) or has_windows(model))
         self.timetable = Timetable(model, address(config.id), now_s) if is_timed else None
         self.is_on_battery = is_timed and has_windows(model)
+        self.sprint = Sprint(config, now_s, self.is_on_battery)
+        self.sprint.is_on &= self.may_sleep
         self.effort = Effort.THOUGHT  # of this wake, or of the next once this one is over
         self.rounds = 1  # of the last sleep
         self._stride, self._round = Stride(config.round_s), 0
@@ -73,6 +76,8 @@ class Planner:
 
     def sleep(self, timer_s: float, has_spoken: bool, around: Surroundings, held: Sequence[Frame]) -> Sleep | None:
         """Until the first deadline. Frames that are `held` arrived before an appointment, and are still unread."""
+        if quick := self.sprint.sleep(timer_s):
+            return quick
         timetable, demands = self.timetable, self.agenda.demands.values()
         due_s = min([timetable.due_s if timetable else math.inf, *[each.deadline_s for each in demands]])
         # A deaf stake could not tell the rounds that it slept through from those that it missed.

@@ -83,6 +83,7 @@ class Ranger:
         self.is_pulsing = False  # the next wake may be ten rounds away
         self._is_idle = True  # it has no link that it may try
         self._held_bytes = 0
+        self._free_round = 0  # since which it may date readings. Its peers' turns to ask first count from then
         self._checks = 0  # results in this life
 
     def choose(
@@ -91,6 +92,8 @@ class Ranger:
         """The addresses to range in this wake. Their exchanges are paid for. A radio answers only if it `is_ready`."""
         neighbours = self._neighbours
         self._asked, self._tries, self._unready = [], [], []
+        if not may_date:
+            self._free_round = neighbours.round + 1
         if neighbours.round < neighbours.review_round or not (wanted := self._review(now_s, has_gps)) or not may_date:
             return []
         if is_ready:
@@ -303,7 +306,8 @@ class Ranger:
         if (more := count - len(wanted)) > 0 and now_s >= self._watch_due_s:
             wanted += [peer for peer in self._rested(due) if peer not in wanted][:more]
         if new:
-            ready = sorted((peer.met + 2 * (not self._asks_first(peer)), peer.slot, peer) for peer in new)
+            free = self._free_round
+            ready = sorted((max(peer.met, free) + 2 * (not self._asks_first(peer)), peer.slot, peer) for peer in new)
             new = [
                 peer
                 for since, _, peer in ready

@@ -81,6 +81,7 @@ class Speaker:
         pressing |= self._messages < HELLOS or outbox.round >= self.heartbeat_round(unheard)
         pressing |= outbox.is_missed and outbox.round >= self._spoke + MISSED_ROUNDS
         pressing |= timetable is not None and timetable.must_speak
+        pressing |= outbox.is_linking
         payloads: list[bytes] = []
         self._budget.is_saving = self._budget.is_overdue = False
         self._budget.wanted_bytes = 0

@@ -1,0 +1,31 @@
+"""The sprint: a stake that has just been planted wakes eight times a round, until it has its place.
+
+Nothing in a cold start waits for the ice or for a fix, only for the neighbours' next frames. So each quick wake counts
+as a round for all that is counted in wakes. Wakes are then cheap and bytes are not: see `Outbox.is_sprinting`.
+journal/localization/a-sprint-to-the-first-map.md has the measurements.
+"""
+
+from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS
+from icestake.stake.ports import NOTICE_ROUNDS, Sleep, StakeConfig
+from icestake.stake.radio.bucket import can_sprint
+
+MOST_ROUNDS = 8  # a stake that has no place by then waits for more than frames
+DONE_WAKES = 4  # in which a stake with all its baselines passes the last ones on
+
+
+class Sprint:
+    def __init__(self, config: StakeConfig, now_s: float, has_windows: bool) -> None:
+        """Radios that have windows listen throughout only in a survey's common start."""
+        is_heard = not has_windows or now_s < FIRST_BOOT_ROUNDS * config.round_s
+        is_paid = config.just_planted and config.head_start
+        self.is_on = is_paid and is_heard and can_sprint(config.sheet.radio, config.round_s)
+        self._round_s, self._done_wakes = config.round_s, 0
+
+    def review(self, has_all: bool) -> None:
+        """Takes whether the stake has its place, and a baseline to each of its anchors."""
+        self._done_wakes = self._done_wakes + 1 if has_all else 0
+
+    def sleep(self, timer_s: float) -> Sleep | None:
+        """Until the next quick wake, if there is one."""
+        self.is_on &= self._done_wakes < DONE_WAKES and timer_s < MOST_ROUNDS * self._round_s
+        return Sleep(timer_s + NOTICE_ROUNDS * self._round_s) if self.is_on else None
