@@ -69,7 +69,10 @@ class Emulator:
     Callers name stakes by `rows` of the scenario's table. Inside, `stakes` are places in `_known`.
     """
 
-    def __init__(self, scenario: Scenario, owners: np.ndarray | None = None, share: int = 0) -> None:
+    def __init__(
+        self, scenario: Scenario, owners: np.ndarray | None = None, share: int = 0, sprints: bool = False
+    ) -> None:
+        """If it serves a program that `sprints`, a stake's first wake comes straight after its planting."""
         owners = np.full(len(scenario.stakes), share) if owners is None else owners
         self.rows = np.flatnonzero(owners == share)
         near, far = ever_linked(scenario, self.rows)
@@ -103,7 +106,7 @@ class Emulator:
 
         self._places = dict(zip(self.rows.tolist(), own.tolist(), strict=True))
         self._wakeups = Wakeups(self._keys, own, self._clocks.rates, scenario.round_s)
-        self._is_prompt = scenario.readings is None and can_sprint(scenario.sheet.radio, scenario.round_s)
+        self._is_prompt = sprints and scenario.readings is None and can_sprint(scenario.sheet.radio, scenario.round_s)
         self._relay_on = Patterns(len(known))
         self._to_relay: Signals | None = None
         self._inbox = Inbox(len(known), radio.collisions)

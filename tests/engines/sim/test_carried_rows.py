@@ -34,7 +34,9 @@ def test_a_survey_is_judged_alike_from_under_half_of_its_rows(tmp_path, monkeypa
 
     whole, thin = ({repr(row | {"next_s": None}) for row in table(run, "estimates")} for run in runs)
     assert thin < whole
-    assert len(thin) < len(whole) / 2
+    sprinted = [(row["stake"], row["t_s"] // 60) for row in table(runs[0], "estimates") if row["t_s"] < 600]
+    quick = len(sprinted) - len(set(sprinted))  # rows of a sprint's further wakes, which both records have
+    assert len(thin) - quick < (len(whole) - quick) / 2
     whole, thin = (check_runs(run, central=False) for run in runs)
     assert all(promise.holds for promise in thin.promises.values() if promise.checked)
     for name in ("error_m", "reach_m", "covered"):

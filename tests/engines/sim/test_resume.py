@@ -19,6 +19,7 @@ from icestake.engines.sim.share import Share
 from icestake.errors import UserError
 from icestake.record.check import check_runs
 from icestake.world.scenario import load_scenario
+from tests.engines.sim.test_run import table
 from tests.world.support import DEFAULTS, every_fault, fault, field, make, write
 
 ROUNDS = 40
@@ -79,7 +80,8 @@ def test_a_sim_that_is_stopped_again_and_again_and_moved_ends_with_the_same_rows
         out = out.rename(tmp_path / str(step))
     usage = run_sim(scenario, out, 2, resume=True)
     assert rows(out) == unbroken[1] and {"collected", "disks", "handhelds", "alarms"} <= unbroken[1].keys()
-    assert (usage.workers, usage.stake_rounds) == (workers, len(unbroken[1]["estimates"]))
+    stake_rounds = {(row["stake"], row["t_s"] // scenario.round_s) for row in table(out, "estimates")}
+    assert (usage.workers, usage.stake_rounds) == (workers, len(stake_rounds))
     assert check_runs(out).to_json() == check_runs(unbroken[0].parent / "run").to_json()
     assert not (out / "checkpoint").exists()
     assert run_sim(scenario, out, resume=True) == usage and rows(out) == unbroken[1]

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from icestake.stake.ports import DAY_S, StakeConfig
-from icestake.stake.radio.bucket import RUSH_S, WINDOW_S
+from icestake.stake.radio.bucket import RUSH_S, WINDOW_S, given_s
 from icestake.stake.stake import Stake
 from icestake.storage.memory import MemoryDisk
 from tests.stake.net import BOX, ROUND_S, SHEET, Net, grid
@@ -19,7 +19,7 @@ def test_only_a_stake_that_is_told_of_its_planting_takes_it_and_only_once(clock_
         return Stake(StakeConfig("a", 0.0, BOX, ROUND_S, SHEET, **told), disk, clock_s).clock.budget_s
 
     assert budget_s(disk := MemoryDisk("a"), just_planted=True) == 0
-    assert budget_s(disk, just_planted=True) == budget_s(MemoryDisk("a")) == RUSH_S
+    assert budget_s(disk, just_planted=True) == budget_s(MemoryDisk("a")) == given_s(SHEET.radio, ROUND_S) == 200
     assert budget_s(MemoryDisk("a"), just_planted=True, head_start=False) == WINDOW_S
 
 

@@ -150,7 +150,7 @@ class Share:
         self._began_s = time.process_time()
         self._pages = HugePages()
         self._job, self._number, self._name = job, number, f"sim-{number:03d}"
-        self._emulator = Emulator(job.scenario, job.owners, number)
+        self._emulator = Emulator(job.scenario, job.owners, number, sprints=True)
         scenario, rows = job.scenario, self._emulator.rows
         devices = map(_Device, stake_configs(scenario, rows, job.without), Clocks(scenario, rows).each())
         self._devices = dict(zip(rows.tolist(), devices, strict=True))

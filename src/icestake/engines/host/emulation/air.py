@@ -21,7 +21,7 @@ _ROOM_BYTES = WHOLE_BYTES - len(Transmissions.from_bytes([]).to_bytes())
 
 class Air:
     def __init__(self, share: Share, number: int, record: RecordWriter, name: str) -> None:
-        self.world = Emulator(share.scenario, share.owners, number)
+        self.world = Emulator(share.scenario, share.owners, number, sprints=True)
         self.handhelds = Handhelds(
             share.scenario, share.owners, number, self.world, HandheldLog(share.out, name, with_room, is_live=True)
         )
