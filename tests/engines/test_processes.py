@@ -70,7 +70,7 @@ def test_stakes_wake_and_hear_exactly_as_the_world_says_through_every_fault(tmp_
     def ask(row):
         return []
 
-    expected = {(ids[wake.row], wake.t_s): len(wake.frames) for wake in drive(scenario, say, ask)}
+    expected = {(ids[wake.row], wake.t_s): len(wake.frames) for wake in drive(scenario, say, ask, sprints=True)}
     published = {(row["stake"], row["t_s"]): row["y"] for rows in estimates(tmp_path / "run").values() for row in rows}
     assert published.keys() == expected.keys()
     # Ranging, which `drive` leaves out, delays a frame by 64 ms, so that a few reach the following wake.

@@ -87,10 +87,11 @@ def drive(
     say: Callable[[int, float], list[bytes]] = stamped,
     ask: Callable[[int], list[int]] = lambda row: [],
     shares: int = 1,
+    sprints: bool = False,
 ) -> list[Wake]:
     """Every wake of the run, in order of time. `ask` gives the rows that a stake ranges."""
     owners, wakes = place(scenario, shares), []
-    emulators = [Emulator(scenario, owners, share) for share in range(shares)]
+    emulators = [Emulator(scenario, owners, share, sprints) for share in range(shares)]
     for step in range(scenario.rounds * SLOTS):
         mail = [[] for _ in emulators]
         for share, emulator in enumerate(emulators):

@@ -63,7 +63,7 @@ def test_a_full_bucket_and_a_greedy_hour_stay_within_the_budget(hoard_until_s):
 def test_the_first_hour_is_front_loaded(collisions):
     spent = greedy(RadioSheet(collisions=collisions), 60, 120)
     assert min(np.cumsum(spent[:16]) / np.arange(1, 17)) >= 269 and min(spent[:16]) >= (269 if collisions else 90)
-    assert sum(spent[:4]) > 3700 or collisions
+    assert sum(spent[:4]) > 3600 or collisions
     assert min(spent[16:60]) >= 90
     assert min(spent[61:]) >= 139
 

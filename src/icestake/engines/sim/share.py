@@ -170,7 +170,7 @@ class Share:
         self._sent = Transmissions.from_bytes([])
         self._steps, self._stake_rounds, self._stake_cpu_s = 0, 0, 0.0
         self._gather_wakes = len(rows)  # until the next time
-        self._asleep_since: dict[int, int] = {}  # by row, the round
+        self._asleep: dict[int, tuple[int, int]] = {}  # by row: the round of its last wake, and its sleep's rounds
 
     @staticmethod
     def at_step(job: Job, number: int, step: int) -> "Share":
@@ -241,7 +241,8 @@ class Share:
         self._stake_cpu_s += paused_s - began_s + time.process_time() - resumed_s
         self._gather_wakes -= len(rows)
         number = self._steps // SLOTS
-        self._stake_rounds += sum([number - self._asleep_since.pop(row, number - 1) for row in rows])
+        sleeps = [self._asleep.pop(row, (number - 1, 1)) for row in rows]
+        self._stake_rounds += sum([min(number - since, most) for since, most in sleeps])
 
         next_s = [math.nan] * len(rows)
         for place, (row, t_s, device, output) in enumerate(zip(rows, times_s, devices, outputs, strict=True)):
@@ -249,8 +250,8 @@ class Share:
                 timer_s = device.clock.timer_s(device.booted_s, t_s)
                 next_s[place] = emulator.rest(row, t_s, timer_s, output.sleep, device.disk.syncs)
                 device.disk.syncs = 0
-            if output.sleep:
-                self._asleep_since[row] = number
+            if next_s[place] > t_s:
+                self._asleep[row] = number, math.ceil((next_s[place] - t_s) / self._job.scenario.round_s)
             if output.relay_on:
                 emulator.relay_on(row, t_s, output.relay_on)
         emulator.allow(wakes.rows, [output.answers for output in outputs])
@@ -292,7 +293,7 @@ class Share:
         if device.events and (boot_s := device.catch_up(t_s)) is not None:
             device.stake = self._job.make_stake(device.config, device.disk, boot_s)
             self._alarms.restart(device.config.id)
-            self._asleep_since.pop(row, None)
+            self._asleep.pop(row, None)
         return device
 
     def _collect(self, step: int) -> None:
