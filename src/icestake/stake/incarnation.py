@@ -194,8 +194,8 @@ class Incarnation:
         self._alarms.set(self._address, "moved", self.displacement.alarm.stands(now_s))
         self._alarms.set(self._address, "spares", self.ledger.is_short_of_room)
         output = self._books.report(Output(payloads, estimate, [], self.notes, self._alarms.take()))
-        self._budget.is_needed, self._budget.is_busy = self.ledger.load.needs_air, not self.locator.censor.settled
-        self.ledger.admission.is_busy = self._budget.is_busy
+        self._speaker.demand(self.locator.censor.settled)
+        self.ledger.admission.is_busy = not self.locator.censor.settled
         payloads += self._mapper.speak(now_s, estimate, len(payloads))
         self._follow_lease(now_s)
         self.notes = []
@@ -218,8 +218,6 @@ class Incarnation:
         self._links.demand(now_s, beat.is_pulsing)
         if self._reception.missed is not None or self.displacement.is_in_doubt:
             planner.rouse(Effort.THOUGHT)
-        elif self._budget.is_overdue:
-            planner.rouse(Effort.ERRAND)
 
     def relay(self, clock_s: float, frames: Sequence[Frame], timer_s: float) -> list[bytes]:
         now_s = self._clock.now_s + timer_s - self._clock.timer_s
@@ -277,7 +275,7 @@ class Incarnation:
         rousing = wire.ANY_FRAME if beat.awaits_frame else self._rousing
         agenda.post("neighbours", Demand(Action.WAKE, Priority.SURVEY, deadline_s=due_s, wake_on=rousing))
         due_s, rousing = self._mapper.due_s, self._mapper.wake_on
-        agenda.post("map", Demand(Action.SEND, Priority.MAP, deadline_s=due_s, wake_on=rousing))
+        agenda.post("map", Demand(Action.SEND, Priority.WORD, deadline_s=due_s, wake_on=rousing))
 
     def _speak(self, now_s: float, unheard: bool) -> list[bytes]:
         self._review_timetable(now_s)
@@ -288,7 +286,7 @@ class Incarnation:
         if now_s >= self._edition_span_s[1]:
             self._edition_span_s = Calendar(self._model).general_span_s(now_s)
             start_s = self._edition_span_s[0]
-            self._planner.agenda.post("edition", Demand(Action.LISTEN, Priority.MAP, start_s, start_s))
+            self._planner.agenda.post("edition", Demand(Action.LISTEN, Priority.WORD, start_s, start_s))
         return self._planner.must_listen(now_s) or self._mapper.lease.is_held(now_s)
 
     def _follow_lease(self, now_s: float) -> None:

@@ -14,7 +14,7 @@ from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS
 from icestake.stake.model import model_of
 from icestake.stake.ports import Explanation, Fix, Frame, Gauges, Mark, Output, Reading, Sleep, StakeConfig, address
 from icestake.stake.radio.bucket import first_time_s
-from icestake.stake.radio.demands import Action, Agenda, Demand, Priority
+from icestake.stake.radio.demands import Action, Demand, Priority
 from icestake.stake.radio.duplicates import Duplicates
 from icestake.stake.radio.neighbours import Neighbours
 from icestake.stake.radio.transmitter import Transmitter
@@ -43,7 +43,7 @@ class Stake:
         self.seed = survey_seed(model, config.survey)
         self._duplicates = Duplicates(config.sheet.radio)
         self._reporter = Reporter(config, model, self._budget, disk, is_restart)
-        self._planner = Planner(config, model, Agenda(), self._clock.now_s)
+        self._planner = Planner(config, model, self._budget.agenda, self._clock.now_s)
         self.timetable = self._planner.timetable
         self._set_aside: tuple[Sequence[Frame], Sequence[Fix]] | None = None  # at appointments, for the next other wake
         self._lasting = config, model, disk, self._clock, self._transmitter, self.alarms, self._planner

@@ -13,8 +13,10 @@ from icestake.stake.model import model_of
 from icestake.stake.ports import Ellipse, Estimate, Output, address
 from icestake.stake.radio import wire
 from icestake.stake.radio.budget import Budget
+from icestake.stake.radio.demands import Priority
 from icestake.stake.radio.duplicates import Duplicates
 from icestake.stake.radio.neighbours import Neighbours
+from icestake.stake.schedule.speaker import SETTLING_SHARE
 from icestake.world.scenario import load_scenario
 from tests.world.support import write
 
@@ -88,8 +90,9 @@ class _Stake:
             self._alarms.set(address(f"s{bench.cells.index(about)}"), kind, True)
         heartbeat = [b"\1"] * ((number + self._own) % 4 == 0 and self._budget.available >= 13)
         self._budget.spend(13 * len(heartbeat))
-        self._budget.is_busy = bench._is_busy(*self._cell, number)
-        self._budget.spend(self._budget.available * self._budget.is_busy)
+        is_busy = bench._is_busy(*self._cell, number)
+        self._budget.agenda.post_bytes(Priority.SETTLING, int(SETTLING_SHARE * self._budget.depth) * is_busy)
+        self._budget.spend(self._budget.available * is_busy)
         payloads = heartbeat + self._map(number, estimate)
         return Output(payloads, estimate, [], [], relay_on=self._mapper.relay_on)
 

@@ -19,6 +19,7 @@ from icestake.stake.hazard_map.vicinity import NO_PLACE, VOUCHES, Vicinity, gap,
 from icestake.stake.model import model_of
 from icestake.stake.ports import DataSheet, Ellipse, Estimate, Frame, StakeConfig
 from icestake.stake.radio.budget import Budget
+from icestake.stake.radio.demands import Priority
 from icestake.stake.radio.neighbours import Neighbours
 from icestake.stake.radio.wire import survey_seed
 from icestake.storage.memory import MemoryDisk
@@ -215,7 +216,8 @@ def test_a_stake_recants_though_its_readings_need_a_channel_whose_frames_collide
     model, budget, sent = model_of(sheet, CONFIG.box, ROUND_S), Budget(sheet.radio, ROUND_S, 0.0), {}
     mapper = Mapper(Neighbours(1, 0, model), Alarms(), budget, MemoryDisk("s0"), model, SEED)
     for number in range(1, 51):
-        reach_m, budget.is_needed = (2.0, False) if number < 50 else (12.0, True)
+        reach_m, is_at_risk = (2.0, False) if number < 50 else (12.0, True)
+        budget.agenda.post_bytes(Priority.RESCUE, 60 * is_at_risk)
         budget.refill(now_s := number * ROUND_S)
         estimate = Estimate(1, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0, (Ellipse(0.0, 0.0, reach_m, reach_m, 0.0),))
         sent[number] = [frame[0] & ~1 for frame in mapper.speak(now_s, estimate)]

@@ -5,10 +5,14 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from icestake.stake.hazard_map.budget import MapBudget
-from icestake.stake.ports import RadioSheet
+from icestake.stake.hazard_map.frames import ALERT, RECANT
+from icestake.stake.hazard_map.sender import Sender
+from icestake.stake.model import model_of
+from icestake.stake.ports import DataSheet, RadioSheet
 from icestake.stake.radio.budget import Budget, Supply
+from icestake.stake.radio.demands import Priority
 from icestake.stake.radio.shares import SHARES, Service
+from icestake.stake.schedule.speaker import SETTLING_SHARE
 
 
 def worst_hour(times_s, counts):
@@ -156,33 +160,41 @@ def test_the_supply_follows_from_the_data_sheet(radio, round_s, supply):
     assert Budget(radio, round_s, 0.0).supply is supply
 
 
-@pytest.mark.parametrize(("collisions", "urgent_bytes"), [(True, 0), (False, 48)])
-def test_while_readings_are_at_risk_the_map_gets_a_recant_at_most(collisions, urgent_bytes):
-    budget = Budget(RadioSheet(collisions=collisions), 60.0, 7200.0)
-    map_budget = MapBudget(budget, 40)
-    whole = budget.refill(7400.0) + budget.aside
-    assert budget.aside and min(map_budget.spare_bytes()) > 0
-    budget.is_needed = True
-    assert budget.refill(7401.0) >= whole and map_budget.spare_bytes() == (urgent_bytes, 0)
-    map_budget.spend(urgent_bytes)
-    assert budget.refill(7500.0) and map_budget.spare_bytes() == (0, 0)
+def with_a_map(radio: RadioSheet, is_settling: bool = False) -> tuple[Budget, Sender]:
+    budget = Budget(radio, 60.0, 7200.0)
+    budget.agenda.post_bytes(Priority.SETTLING, int(SETTLING_SHARE * budget.depth) * is_settling)
+    return budget, Sender(budget, model_of(DataSheet(radio), (0.0, 0.0, 3e3, 3e3), 60.0), 0, True)
+
+
+@pytest.mark.parametrize("collisions", [True, False])
+def test_while_readings_are_at_risk_nothing_is_reserved_for_the_map_but_it_can_recant(collisions):
+    budget, sender = with_a_map(RadioSheet(collisions=collisions))
+    sender.follow_lease(True, 23)
+    sender.demand(True)
+    budget.refill(7330.0)
+    whole = budget.limit(Priority.RECANT)
+    assert budget.available < whole and budget.limit(Priority.TILE) > 0
+    budget.agenda.post_bytes(Priority.RESCUE, 60)
+    assert budget.available == whole and budget.limit(Priority.WORD) == budget.limit(Priority.TILE) == 0
+    assert sender.send(RECANT, 0, bytes(8)) != collisions
+    sender.has_vouched = True
+    assert sender.send(RECANT, 0, bytes(8))
+    assert budget.refill(9000.0) and (budget.limit(Priority.ALERT) == 0) == collisions
 
 
 def test_a_young_mesh_leaves_the_map_only_its_urgent_frames_and_what_the_bucket_cannot_keep():
-    budget = Budget(RadioSheet(), 60.0, 7200.0)
-    map_budget, budget.is_busy = MapBudget(budget, 40), True
+    budget, sender = with_a_map(RadioSheet(), is_settling=True)
+    sender.demand(True)
     available = budget.refill(7380.0)
     unclaimed = available - int(SHARES[Service.SURVEY].bucket * budget.depth)
-    assert available > budget.depth / 2 and not budget.aside and map_budget.spare_bytes() == (unclaimed, 0)
-    assert budget.refill(9000.0) == budget.depth and 0 < map_budget.spare_bytes()[1] < budget.depth / 4
+    assert available > budget.depth / 2 and not budget.limit(Priority.TILE)
+    assert budget.limit(Priority.WORD) == pytest.approx(unclaimed, abs=1)
+    assert budget.refill(9000.0) and budget.is_full and 0 < budget.limit(Priority.TILE) < 0.3 * budget.depth
 
 
 def test_a_young_mesh_keeps_the_bytes_of_one_alert_from_the_survey_and_from_tiles():
-    budget = Budget(RadioSheet(), 60.0, 7200.0)
-    map_budget, budget.is_busy = MapBudget(budget, 26), True
-    map_budget.reserve(True)
+    budget, sender = with_a_map(RadioSheet(), is_settling=True)
     for now_s in 7212.0, 7236.0:
         budget.spend(budget.refill(now_s))
-    assert map_budget.alarm_bytes == 26 and map_budget.spare_bytes() == (0, 0)
-    map_budget.spend(26)
-    assert map_budget.alarm_bytes == 0
+    assert budget.limit(Priority.ALERT) == 26 and budget.limit(Priority.WORD) == budget.limit(Priority.TILE) == 0
+    assert sender.send(ALERT, 0, bytes(26 - sender.frame_cost)) and budget.limit(Priority.ALERT) == 0

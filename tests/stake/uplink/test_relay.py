@@ -7,6 +7,7 @@ from hypothesis import strategies as st
 from icestake.stake.model import model_of
 from icestake.stake.ports import Alarm, DataSheet, Ellipse, Estimate, Reading
 from icestake.stake.radio.budget import Budget
+from icestake.stake.radio.demands import Priority
 from icestake.stake.uplink import frames, parcels
 from icestake.stake.uplink.relay import Relay
 
@@ -109,7 +110,7 @@ def test_a_flood_of_alarms_lets_the_survey_save_up_for_a_frame_and_an_opening_go
     net.run(10)
     budget = net.budgets[2]
     budget.spend(budget.available)
-    budget.is_saving = True
+    budget.agenda.post_bytes(Priority.SURVEY, MODEL.sheet.radio.max_frame_bytes)
     for parcel in (*(alarm(origin, "cut") for origin in range(100)), alarm(0, "opening")):
         net.relays[2].post(parcel, frames.URGENT)
     net.run(3)
@@ -121,7 +122,8 @@ def test_a_report_gets_through_a_busy_mesh_that_takes_every_byte_and_readings_wa
     net = Net(2, [(1, 2), (2, 1)])
     net.run(10)
     budget, relay = net.budgets[2], net.relays[2]
-    budget.is_busy = budget.is_saving = True
+    budget.agenda.post_bytes(Priority.SURVEY, MODEL.sheet.radio.max_frame_bytes)
+    budget.agenda.post_bytes(Priority.SETTLING, int(budget.depth))
     relay.post(alarm(0, "cut"), frames.ROUTINE)
     relay.post(PARCEL, frames.BULK)
     net.run(20)

@@ -16,7 +16,7 @@ from icestake.stake.hazard_map.sheet import BASE_BYTES, Sheet
 from icestake.stake.hazard_map.standpoint import Standpoint
 from icestake.stake.hazard_map.vicinity import PAD_M, TAG, Vicinity
 from icestake.stake.model import Model
-from icestake.stake.radio.shares import Service
+from icestake.stake.radio.demands import Priority
 
 HAZARD_CELLS = 0.4 * RANGE_CELLS  # round a lost stake, as on the central map
 MARGIN_CELLS = 0.5 * RANGE_CELLS  # round an open link's middle: the next link along the crack may be named hours later
@@ -34,7 +34,7 @@ class Atlas:
         stored: kept_bars.StoredBars,
         model: Model,
     ) -> None:
-        self._own, self._vicinity, self._sender, self._map_budget = own, around, sender, sender.budget
+        self._own, self._vicinity, self._sender, self._budget = own, around, sender, sender.budget
         self._grid, self._calendar, self._cracks = Grid(model), Calendar(model), cracks
         self._sheets: dict[int, Sheet] = {}  # by edition
         self._kept: kept_bars.KeptBars | None = None
@@ -138,7 +138,7 @@ class Atlas:
     def _mend(self) -> None:
         """Where one link joins two groups of relays, a few lost frames stop a tile."""
         sheet, before = self._sheets.get(self._own.edition), self._sheets.get(self._own.edition - 1)
-        is_able = self.relays and self._map_budget.spare_bytes()[1] > 0
+        is_able = self.relays and self._budget.limit(Priority.TILE) > 0
         if sheet and before and is_able and (body := sheet.complaint(before, self._sender.frame_room)):
             self._sender.send(MEND, self._own.edition, body)
 
@@ -185,28 +185,30 @@ class Atlas:
                 sheet.bar(plane, place, radius, is_new=True)
 
     def _tell_cracks(self, edition: int, sheet: Sheet) -> None:
-        """A gap makes the survey claim every byte, and its banks may restart or be wiped before it is done."""
+        """Ahead of the pulses, since a gap's banks may restart or be wiped before its tiles can be paid for."""
         sender = self._sender
-        if body := sheet.tell_cracks(self._map_budget.crack_bytes, sender.frame_cost, sender.frame_room):
-            sender.send_fitted(TILES, edition, body, Service.SURVEY)
+        if body := sheet.tell_cracks(self._budget.limit(Priority.CRACK), sender.frame_cost, sender.frame_room):
+            sender.send(TILES, edition, body, Priority.CRACK)
 
     def send_tiles(self, now_s: float) -> None:
-        self.owes, is_relay = False, self.relays
+        self.owes, is_relay, sender, budget, is_untold = False, self.relays, self._sender, self._budget, False
         for edition, sheet in self._sheets.items():
             if sheet.may_owe:
                 is_old = edition < self._own.edition  # near a handheld it spreads on, until the new one is released
                 least = tiles.FAR if is_old else self._least
-                is_over = is_old and not (self._map_budget.is_wanted and self._least > tiles.FAR)
+                is_over = is_old and not (sender.is_leased and self._least > tiles.FAR)
                 if is_over or now_s >= self._stale_s or not (is_relay or least > tiles.FAR):
                     sheet.forgive()
-                for body in sheet.compose(
-                    least, *self._map_budget.tile_bytes(), self._sender.frame_cost, self._sender.frame_room
-                ):
-                    self._sender.send_fitted(TILES, edition, body)
-                if sheet.may_owe and sheet.has_untold_cracks:
+                spare = budget.limit(Priority.WORD), budget.limit(Priority.TILE)
+                for body in sheet.compose(least, *spare, sender.frame_cost, sender.frame_room):
+                    sender.send(TILES, edition, body)
+                if sender.is_leased and sheet.may_owe and sheet.has_untold_cracks:
                     self._tell_cracks(edition, sheet)
+                    is_untold |= sheet.has_untold_cracks
                 self.owes |= sheet.may_owe
         is_late = any(sheet.owes_hazard for sheet in self._sheets.values())
-        self._map_budget.hold(is_late * (self._sender.frame_cost + BASE_BYTES + tiles.LONGEST_BYTES))
-        if not (self.owes or is_relay or self._map_budget.is_wanted):
+        tile_bytes = sender.frame_cost + min(BASE_BYTES + tiles.LONGEST_BYTES, sender.frame_room)
+        budget.agenda.post_bytes(Priority.WORD, tile_bytes * is_late)
+        budget.agenda.post_bytes(Priority.CRACK, tile_bytes * is_untold)
+        if not (self.owes or is_relay or sender.is_leased):
             self._sheets.pop(self._own.edition, None)

@@ -17,6 +17,7 @@ from icestake.stake.hazard_map.standpoint import Standpoint
 from icestake.stake.hazard_map.vicinity import NO_PLACE, PAD_M, TAG, Vicinity
 from icestake.stake.model import Model
 from icestake.stake.ports import USABLE_REACH_M, Pattern
+from icestake.stake.radio.demands import Priority
 
 LIVE_EDITIONS = 2
 _FOR_A_LEASE = (lease.URGENT_PULSE,)  # frames that are passed on between wakes ...
@@ -36,7 +37,7 @@ class Lookout:
         model: Model,
     ) -> None:
         self._own, self._vicinity, self._atlas = own, around, atlas
-        self._sender, self._map_budget = sender, sender.budget
+        self._sender = sender
         self._grid, self._calendar, self._rest = Grid(model), Calendar(model), rest
         self._unspoken, self._doubted = 0, -1  # live editions that lack any word of its own; the last that it doubted
         self.lease, self.alerts = held, Alerts(model.round_s)
@@ -49,14 +50,14 @@ class Lookout:
         held = self.lease
         if is_leased := held.is_held(now_s):
             oldest_edition = self._own.edition - (now_s < self._calendar.expiry_s(self._own.edition - 1))
-            held.review(now_s, self._vicinity.known, oldest_edition, self._map_budget.is_calm)
-        self._map_budget.want(is_leased, max(held.frames, 1) * held.pulse_bytes)
+            held.review(now_s, self._vicinity.known, oldest_edition, self._sender.is_calm)
+        self._sender.follow_lease(is_leased, max(held.frames, 1) * held.pulse_bytes)
         self.relay_on = (_FOR_ANY_NEWS if held.frames else _FOR_A_LAPSE) if is_leased else self._idle_relay_on
         return is_leased
 
     @property
     def _pulse_room(self) -> int:
-        return min(self._sender.frame_room, self._map_budget.alarm_bytes - self._sender.frame_cost)
+        return min(self._sender.frame_room, self._sender.budget.limit(Priority.ALERT) - self._sender.frame_cost)
 
     def pulse(self, now_s: float, spoken: int) -> None:
         for later in reversed(range(self.lease.owed(now_s, spoken))):
@@ -154,7 +155,7 @@ class Lookout:
     def send_alerts(self, now_s: float) -> None:
         for edition, alert in self.alerts.held.items():
             self._rest.stir(edition)
-            copies = FIRST_COPIES if alert.is_new and self._map_budget.is_wanted else int(now_s >= alert.due_s)
+            copies = FIRST_COPIES if alert.is_new and self._sender.is_leased else int(now_s >= alert.due_s)
             alert.is_new = False
             for _ in range(copies):
                 if self._sender.send(ALERT, edition, vicinity.pack_place(alert.origin)):
@@ -172,7 +173,7 @@ class Lookout:
             known.is_rumoured = True
             self.suspect(now_s, known.vouched, known.vouched_at)
         is_void = known.doubt == NO_PLACE and known.vouched in self.alerts.held
-        carries_bars = self._atlas.relays or self._map_budget.is_wanted
+        carries_bars = self._atlas.relays or self._sender.is_leased
         if not is_void and carries_bars:
             self._bar_word(now_s, known)
 

@@ -35,6 +35,7 @@ from icestake.stake.ledger.disk import Disk
 from icestake.stake.model import Model
 from icestake.stake.ports import DAY_S, USABLE_REACH_M, Estimate, Frame, Pattern, Reading
 from icestake.stake.radio.budget import Budget
+from icestake.stake.radio.demands import Priority
 from icestake.stake.radio.neighbours import Neighbours, Peer
 
 SPARE_M = 0.15  # a word is given with this much reach to spare, or every wobble would have to be recanted
@@ -55,7 +56,7 @@ class Mapper:
     __slots__ = (
         "_alerts", "_amnesia", "_atlas", "_began_s", "_bound_m_per_s", "_broken_s", "_calendar", "_call_s", "_cracks",
         "_due_s", "_ends_s", "_grid", "_has_all_clear", "_has_heard_of_gap", "_inbox", "_inherited", "_is_mapped",
-        "_is_on", "_lapse_s", "_lookout", "_map_budget", "_marked", "_new_disk_until_s", "_own", "_recant_s",
+        "_is_on", "_lapse_s", "_lookout", "_marked", "_new_disk_until_s", "_own", "_recant_s",
         "_recants", "_relayed", "_rest", "_restarted", "_retell_s", "_retells", "_round_s", "_sender", "_standing",
         "_starved", "_step", "_survey", "_vicinity", "_witness", "_word", "_word_s", "lease", "spot_checks",
     )  # fmt: skip
@@ -91,8 +92,7 @@ class Mapper:
         self.lease = lease.Lease(neighbours, model)
         self._rest = Rest(self._calendar, model.round_s)
         self._lookout = Lookout(self._own, self._vicinity, self._atlas, self._sender, self.lease, self._rest, model)
-        self._alerts, self._map_budget = self._lookout.alerts, self._sender.budget
-        self._map_budget.reserve(True)
+        self._alerts = self._lookout.alerts
         self._bound_m_per_s = model.bound_m_per_s
         self._inbox: list[Frame] = []
         self._relayed: tuple[bytes, ...] = ()  # frames that were read since the last wake
@@ -113,7 +113,7 @@ class Mapper:
         """When it next needs a wake, unless a frame fits `wake_on`. A resting stake turns its pages at any wake."""
         if not self._is_on:
             return math.inf
-        if self._atlas.owes or self._recants or self._map_budget.is_wanted or self.lease.must_pulse:
+        if self._atlas.owes or self._recants or self._sender.is_leased or self.lease.must_pulse:
             return _NEVER
         if not self._rest.is_resting:
             return self._due_s
@@ -136,7 +136,7 @@ class Mapper:
         for frame in heard:
             if (data := frame[1]) < FIRST:
                 rest.append(frame)
-            elif data >= first_wanted or (self._map_budget.is_wanted and has_new_bars(data)):
+            elif data >= first_wanted or (self._sender.is_leased and has_new_bars(data)):
                 self._inbox.append(frame)
         return rest
 
@@ -168,7 +168,7 @@ class Mapper:
         if ahead_s > 0 and reach_of(estimate) + estimate.grown_m(ahead_s, self._bound_m_per_s) > USABLE_REACH_M:
             self._recant(now_s, self._word_s)
         has_chores = now_s >= self._due_s or self._standing != self._marked
-        is_pulsing = self.lease.is_held(now_s) or self.lease.must_pulse or self._map_budget.is_wanted
+        is_pulsing = self.lease.is_held(now_s) or self.lease.must_pulse or self._sender.is_leased
         if not ((has_chores or self._inbox or self._atlas.owes or is_pulsing) and self._is_on):
             return _NOTHING
         self._own.estimate = estimate
@@ -178,6 +178,7 @@ class Mapper:
             self._hear(now_s, [frame for frame in self._inbox if frame.payload not in self._relayed])
             self._inbox, self._relayed = [], ()
         is_leased = self._lookout.follow_lease(now_s)
+        self._sender.demand(True)
         if is_leased and self._starved == self._own.edition and self._step > DRAW:  # it makes up its part now
             self._starved, self._step, has_chores = -9, 0, True
         if is_leased and now_s >= self._call_s:
@@ -199,6 +200,7 @@ class Mapper:
             self._lookout.pulse(now_s, spoken)
         if self._atlas.owes:
             self._atlas.send_tiles(now_s)
+        self._sender.demand(self._atlas.owes or self._step <= DRAW)
         return self._sender.take()
 
     def relay(self, now_s: float, heard: Sequence[Frame]) -> list[bytes]:
@@ -343,7 +345,6 @@ class Mapper:
         self._word, self._call_s = b"", calendar.time_s(edition, SECOND_CALL)
         self._atlas.begin(now_s, now_s < self._new_disk_until_s)
         self._alerts.forget(edition - 1)
-        self._map_budget.reserve(edition >= 0)
         if self._cracks.has_gaps:
             self._rest.stir(edition)
         self._rest.begin(edition, self.lease.is_held(now_s))
@@ -366,8 +367,6 @@ class Mapper:
         calendar, edition = self._calendar, self._own.edition
         self._step = 0 if edition >= 0 and now_s < calendar.time_s(edition, DRAW) else DRAW + 1
         self._atlas.prepare(self._ends_s if self.lease.is_held(now_s) else calendar.stale_s(edition), self._step == 0)
-        if self._step == 0:
-            self._map_budget.widen()
 
     def _hear(self, now_s: float, heard: list[Frame]) -> None:
         tiled: tuple[list[bytes], list[bytes]] = [], []  # by the edition's lowest bit
@@ -436,14 +435,14 @@ class Mapper:
         last_m = self._own.last_reach_m(expiry_s := self._calendar.expiry_s(edition), now_s)
         vouches = step <= DRAW and not self._recants and last_m + SPARE_M * (self._word_s < expiry_s) <= USABLE_REACH_M
         vouches = vouches and (self._word_s >= expiry_s or not self._amnesia.could_hide_gap(now_s))
-        if vouches and self._word_s < expiry_s and self._map_budget.is_starved:
+        if vouches and self._word_s < expiry_s and self._sender.is_starved:
             vouches, self._starved = False, edition
         if vouches:
             self._word_s, self._is_mapped, self._sender.has_vouched, self._call_s = expiry_s, True, True, math.inf
         self._own.note_word()
         if step < DRAW or self._recants:
             body = self._word = vicinity.word(around.tag, *self._own.doubt(vouches))
-            room = min(self._sender.frame_room, self._map_budget.spare_bytes()[0] - self._sender.frame_cost)
+            room = min(self._sender.frame_room, self._sender.budget.limit(Priority.WORD) - self._sender.frame_cost)
             most = min(MOST_REPORTS, max(room // len(body) - 1, 0))
             if step == 0:
                 body += self._gaps(most)

@@ -1,7 +1,7 @@
 """How a part of a stake asks for bytes, air or a wake. It posts a demand, which stands until it posts another.
 
-No part chooses a wake, and none looks at another's state to learn what it may spend. A part with no work has no demand,
-and costs nothing.
+The planner chooses the wakes from these, and the budget says what each priority may spend. A part with no work has no
+demand, and costs nothing.
 """
 
 import math
@@ -20,11 +20,21 @@ class Action(IntEnum):
 
 
 class Priority(IntEnum):
-    """From the highest."""
+    """From the highest. `shares` says which service pays for each."""
 
-    SURVEY = 0
-    ALARM = 1
-    MAP = 2
+    RECANT = 0  # the stake's word that it is no longer usable, which may take any byte
+    APPOINTMENT = 1  # exchanges with neighbours that will answer only then
+    SURVEY = 2  # its frames, its other exchanges, and its answers to ranging
+    CRACK = 3  # the first news of one, near a handheld
+    RESCUE = 4  # readings are at risk
+    ALARM = 5  # for the office
+    ALERT = 6  # for handhelds, and the pulses of their lease
+    BACKLOG = 7  # frames collide, and the survey's news has waited long
+    WORD = 8  # for the map, and its tiles with new hazards
+    SETTLING = 9  # the mesh steps in every round, and has a use for all that the bucket can keep
+    REPORT = 10  # for the office
+    TILE = 11  # the rest of the map
+    BULK = 12  # readings for the office
 
 
 class Demand(NamedTuple):
@@ -33,6 +43,7 @@ class Demand(NamedTuple):
     earliest_s: float = math.inf  # by the survey's time. Any wake from then on serves it ...
     deadline_s: float = math.inf  # ... and the stake wakes for it in the first round from then on
     wake_on: tuple[Pattern, ...] = ()  # or sooner, for a frame that fits one of these
+    size_bytes: int = 0  # that lower priorities must leave in the bucket
 
 
 class Agenda:
@@ -40,13 +51,25 @@ class Agenda:
 
     def __init__(self) -> None:
         self.demands: dict[str, Demand] = {}
+        self.sizes = [0 for _ in Priority]  # their sums
 
     def post(self, name: str, demand: Demand | None) -> None:
         """It takes the place of the last of that name. None withdraws that."""
-        if demand is None:
-            self.demands.pop(name, None)
-        else:
+        if old := self.demands.get(name):
+            self.sizes[old.priority] -= old.size_bytes
+        if demand:
             self.demands[name] = demand
+            self.sizes[demand.priority] += demand.size_bytes
+        elif old:
+            del self.demands[name]
+
+    def clear(self) -> None:
+        self.demands, self.sizes = {}, [0 for _ in Priority]
+
+    def post_bytes(self, priority: Priority, size_bytes: int) -> None:
+        """For a priority that only one part uses, and frames that wait for any wake. Zero withdraws it."""
+        if size_bytes != self.sizes[priority]:
+            self.post(priority.name, Demand(Action.SEND, priority, size_bytes=size_bytes) if size_bytes else None)
 
     def post_due(self, name: str, action: Action, due_s: float) -> None:
         """For work of the survey's that can be done neither sooner nor later. Infinity withdraws it."""

@@ -1,68 +1,98 @@
 """Who may have a stake's bytes and its air: one table of priorities, with guaranteed shares.
 
-Each service earns a claim on its share of the refill. No service below it may touch a claim, so nothing that a handheld
-or a gateway asks for can slow the survey by more than the table allows. What a service leaves unused goes to those
-below it. Where frames collide, bytes are not enough, since one stake's frames destroy another's. So each service is
-also held to a load on the channel.
+A priority may spend only what the demands above it leave in the bucket. But each service also earns credit for its
+share of the refill. As far as that covers its demands, those bytes are reserved for it, even from higher priorities.
+So a service that has work gets its share, and one that has none holds nothing back. Where frames collide, bytes are not
+enough, since one stake's frames destroy another's. So each service is also held to a load on the channel.
 """
 
 from collections.abc import Callable
 from enum import IntEnum
 from typing import NamedTuple
 
+from icestake.stake.radio.demands import Agenda, Priority
+
 
 class Service(IntEnum):
-    """In order of priority."""
+    """In the order in which their reserves are filled."""
 
-    SURVEY = 0  # localization and readings, and a stake's word that it is no longer usable
+    SURVEY = 0  # localization and readings
     UPLINK = 1  # to and from the gateways
     MAP = 2  # for handhelds
 
 
 class Share(NamedTuple):
-    refill: float  # of the refill, that it earns a claim on ...
-    bucket: float  # ... up to this much of the bucket
+    refill: float  # of the refill, that it earns as credit ...
+    bucket: float  # ... up to this much of the bucket, or as much as it demands
     load: float | None  # of the channel's time, for all stakes in earshot together. None: whatever `Air` allows
 
 
-# journal/radio/handhelds-starved-the-survey.md has the measurements behind these.
-SHARES = Share(0.65, 0.4, None), Share(0.1, 0.15, 0.1), Share(0.0, 0.0, 0.1)
+# journal/radio/one-table-of-priorities.md has the measurements behind these.
+SHARES = Share(0.65, 0.4, None), Share(0.25, 0.5, 0.1), Share(0.35, 0.4, 0.1)
+PAYERS = {  # nothing is spent at the other priorities, whose demands only hold lower ones back
+    Priority.RECANT: Service.SURVEY,
+    Priority.APPOINTMENT: Service.SURVEY,
+    Priority.SURVEY: Service.SURVEY,
+    Priority.CRACK: Service.MAP,
+    Priority.ALARM: Service.UPLINK,
+    Priority.ALERT: Service.MAP,
+    Priority.WORD: Service.MAP,
+    Priority.REPORT: Service.UPLINK,
+    Priority.TILE: Service.MAP,
+    Priority.BULK: Service.UPLINK,
+}
+_NOBODY = len(Service)
 
 
 class Shares:
-    """The accounts of one bucket."""
+    """The accounts of one bucket. The survey always demands its part of that, since it cannot foresee its news."""
 
-    def __init__(self, depth: float, round_bytes: float) -> None:
-        self._depth, self._round_bytes = depth, round_bytes
-        self._claims, self._most = [0.0 for _ in SHARES], [0.0 for _ in SHARES]
+    def __init__(self, agenda: Agenda, depth: float, round_bytes: float) -> None:
+        self._agenda, self._depth, self._round_share = agenda, depth, SHARES[Service.SURVEY].refill * round_bytes
+        self._credits = [0.0 for _ in SHARES]
         self._air = [depth for _ in SHARES]  # the bytes that each may put on the channel
-        self.enrol(Service.SURVEY)
+        self._sizes: list[int] = []  # of the agenda's demands, when the next two were summed
+        self._above: list[list[float]] = []  # by priority and service: what is demanded at higher priorities
+        self._wanted: list[float] = []  # by service: what may be reserved
 
-    def enrol(self, service: Service) -> None:
-        """Only a service that has work here earns a claim."""
-        share = SHARES[service]
-        self._most[service] = max(share.bucket * self._depth, share.refill * self._round_bytes)
-
-    def earn(self, gain: float, level: float, wanted: int, air_bytes: Callable[[float], float] | None) -> None:
-        """After a refill. The survey may claim as many bytes as it has `wanted` for one message.
-
-        `air_bytes` gives this stake's part of a load in that time, if frames collide.
-        """
+    def earn(self, gain: float, air_bytes: Callable[[float], float] | None) -> None:
+        """After a refill. `air_bytes` gives this stake's part of a load in that time, if frames collide."""
+        self._sum_demands()
         for service, share in enumerate(SHARES):
-            most = self._most[service]
-            if service == Service.SURVEY:  # with what it earns until its next wake
-                most = max(most, wanted + share.refill * self._round_bytes)
-            self._claims[service] = min(self._claims[service] + share.refill * gain, most, level)
-            level -= self._claims[service]
+            most = max(share.bucket * self._depth, self._wanted[service])
+            self._credits[service] = min(self._credits[service] + share.refill * gain, most)
             more = air_bytes(share.load) if air_bytes and share.load else self._depth
             self._air[service] = min(self._air[service] + more, self._depth)
 
-    def limit(self, service: Service, level: float) -> int:
-        """The most that it may spend of a bucket at that level."""
-        unclaimed = level - sum(self._claims[:service])
-        return max(int(min(unclaimed, self._air[service]) if SHARES[service].load else unclaimed), 0)
+    def limit(self, priority: Priority, level: float) -> int:
+        """The most that may be spent of a bucket at that level."""
+        if priority is Priority.RECANT:
+            return int(level)
+        self._sum_demands()
+        payer, above = PAYERS[priority], self._above[priority]
+        unreserved, free, own = level, level - above[_NOBODY], 0.0
+        for service, credit in enumerate(self._credits):
+            unreserved -= (reserved := min(credit, self._wanted[service], unreserved))
+            if service == payer:
+                own = reserved
+            else:
+                free -= max(reserved, above[service])
+        most = min(max(free, own), self._air[payer]) if SHARES[payer].load else max(free, own)
+        return max(int(most - above[payer]), 0)
 
-    def charge(self, service: Service, count: int) -> None:
-        """A negative count is a refund."""
-        self._claims[service] = min(max(self._claims[service] - count, 0.0), self._depth * bool(self._most[service]))
-        self._air[service] -= count
+    def charge(self, priority: Priority, count: int) -> None:
+        payer = PAYERS[priority]
+        self._credits[payer] = max(self._credits[payer] - count, 0.0)
+        self._air[payer] -= count
+
+    def _sum_demands(self) -> None:
+        """While readings are at risk, nothing below them is reserved."""
+        if self._sizes == self._agenda.sizes:
+            return
+        self._sizes, self._above, sums = list(self._agenda.sizes), [], [0.0] * (_NOBODY + 1)
+        for priority, size in zip(Priority, map(float, self._sizes), strict=True):
+            self._above.append(list(sums))
+            if priority is Priority.SURVEY:  # with what it earns until its next wake, or it would lose that
+                size = max(size + self._round_share, SHARES[Service.SURVEY].bucket * self._depth)
+            sums[PAYERS.get(priority, _NOBODY)] += size
+        self._wanted = self._above[Priority.RESCUE] if self._sizes[Priority.RESCUE] else sums

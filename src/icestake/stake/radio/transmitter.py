@@ -1,8 +1,8 @@
 """The one way by which a stake's bytes reach its radio: frames, relays, ranging exchanges, and answers to ranging.
 
-A stake's parts plan with the `Budget`, where they spend, hold back and refund. The transmitter trusts none of that.
-It has a bucket of its own, which pays only for what leaves and never takes anything back. What that cannot pay for is
-dropped, as if the air had lost it. So a part that miscounts can cost a frame, but cannot pass the hourly budget.
+A stake's parts plan with the `Budget`, where they demand and spend. The transmitter trusts none of that. It has a
+bucket of its own, which pays only for what leaves. What that cannot pay for is dropped, as if the air had lost it.
+So a part that miscounts can cost a frame, but cannot pass the hourly budget.
 """
 
 from collections.abc import Sequence

@@ -49,7 +49,7 @@ class Planner:
 
     def begin_life(self) -> None:
         self.effort = Effort.THOUGHT
-        self.agenda.demands.clear()
+        self.agenda.clear()
 
     def begin(self, now_s: float, timer_s: float, rounds: int) -> None:
         """Begins a wake that is no appointment, so many rounds after the last."""

@@ -17,6 +17,7 @@ from icestake.stake.ledger.packing import TICK_S
 from icestake.stake.model import Model
 from icestake.stake.ports import DAY_S, Logged, Reading
 from icestake.stake.radio.budget import Budget
+from icestake.stake.radio.demands import Priority
 from icestake.stake.radio.link import LinkRange, noise_m
 from icestake.stake.radio.neighbours import CHECKED, MAX_PEERS, MODES, MUTUAL, NO_SLOT, UNLUCKY_TRIES, Neighbours, Peer
 from icestake.stake.schedule.interval import Interval, Result
@@ -82,7 +83,6 @@ class Ranger:
         self.quiet: Mapping[int, Sequence[float]] = {}  # see `FailureDetector.quiet`. An answer spares its questions
         self.is_pulsing = False  # the next wake may be ten rounds away
         self._is_idle = True  # it has no link that it may try
-        self._held_bytes = 0
         self._free_round = 0  # since which it may date readings. Its peers' turns to ask first count from then
         self._checks = 0  # results in this life
 
@@ -228,23 +228,16 @@ class Ranger:
         return min([watch_s, *probes_s])
 
     def hold_bytes(self) -> None:
-        """Keeps this wake's frames from taking what the next appointments need. `upcoming` gives the bytes back.
+        """Keeps this wake's frames from taking what the next appointments need.
 
         A full bucket holds none back, since the longest message may need all of it.
         """
-        budget, self._held_bytes = self._budget, 0
-        if 0 < budget.available < int(budget.depth) - budget.aside:
-            self._held_bytes = min(APPOINTMENTS * self._model.sheet.ranging.question_bytes, budget.available)
-            budget.spend(self._held_bytes)
-
-    def release_bytes(self) -> None:
-        self._budget.refund(self._held_bytes)
-        self._held_bytes = 0
+        wanted = APPOINTMENTS * self._model.sheet.ranging.question_bytes
+        self._budget.agenda.post_bytes(Priority.APPOINTMENT, wanted * (not self._budget.is_full))
 
     def upcoming(self, now_s: float) -> list[tuple[float, int]]:
         """From when it wants a range to each address. Any link will do for the watch."""
-        self.release_bytes()
-        if self._budget.available < self._model.sheet.ranging.question_bytes:
+        if self._budget.limit(Priority.APPOINTMENT) < self._model.sheet.ranging.question_bytes:
             return []
         due, watch_s = self._due(self._neighbours.present(now_s), now_s)[0], self._result_s + self._watch_s
         lead_s = PROBING_ROUNDS * self._model.round_s
@@ -262,10 +255,10 @@ class Ranger:
 
     def keep_appointment(self, now_s: float, address: int, tries: int) -> list[int]:
         """In place of `choose`, for one of `upcoming`. Of so many tries running, `take` keeps the first answer."""
-        cost = self._model.sheet.ranging.question_bytes
-        if not (peer := self._find(address)) or self._budget.available < cost:  # it may have relayed a frame since
+        cost, spare = self._model.sheet.ranging.question_bytes, self._budget.limit(Priority.APPOINTMENT)
+        if not (peer := self._find(address)) or spare < cost:  # it may have relayed a frame since
             return self._ask({}, now_s)
-        return self._ask({peer: max(min(tries, self._budget.available // max(cost, 1)), 1)}, now_s)
+        return self._ask({peer: max(min(tries, spare // max(cost, 1)), 1)}, now_s)
 
     def _suspect_s(self, peer: Peer) -> float:
         return self.quiet.get(peer.address, (math.inf,))[0]
@@ -279,7 +272,7 @@ class Ranger:
     def _ask(self, tries: dict[Peer, int], now_s: float) -> list[int]:
         self._asked, self._tries = list(tries), list(tries.values())
         self._unready = [peer for peer in self._unready if peer not in tries]
-        self._budget.spend(self._model.sheet.ranging.question_bytes * sum(self._tries))
+        self._budget.spend(self._model.sheet.ranging.question_bytes * sum(self._tries), Priority.APPOINTMENT)
         for peer in tries:
             peer.asked, peer.asked_s, peer.tries = self._neighbours.round, now_s, peer.tries + 1
         return [peer.address for peer, count in tries.items() for _ in range(count)]

@@ -1,11 +1,14 @@
 """Fills a wake's frames from the ledger and the outbox, within the budget."""
 
+import math
+
 from icestake.stake.ledger.capacity import LEAST_ROOM
 from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.ledger.pending import OWN_FRAME
 from icestake.stake.ledger.records import tag
 from icestake.stake.radio import wire
 from icestake.stake.radio.budget import Budget
+from icestake.stake.radio.demands import Action, Demand, Priority
 from icestake.stake.radio.outbox import Item, Outbox
 from icestake.stake.schedule.timetable import Timetable
 
@@ -13,11 +16,12 @@ HELLOS = 3
 HEARTBEAT_ROUNDS = 10
 UNHEARD_HEARTBEAT_ROUNDS = 60
 MISSED_ROUNDS = 2  # between the bare frames of a stake that keeps quiet, while others ask after it
-YIELDING_ROUNDS = HEARTBEAT_ROUNDS // 2  # after a message, urgent tiles may take all the bytes for so long
+YIELDING_ROUNDS = HEARTBEAT_ROUNDS // 2  # a message that waits for bytes after so long a silence is worth a wake
 RESUMING_ROUNDS = 15  # after a boot, what lets the stakes around resume comes first for this long
 MAX_MESSAGES = 8  # in one wake, unless the ledger is hurried
 LEAST_WHOLE_BYTES = 64  # in smaller frames, whole records would leave too much unused
 BEHIND_ROUNDS = 2  # a flood that waits so long at each of ten hops looks like a lost anchor
+RESCUE_SHARE, BACKLOG_SHARE, SETTLING_SHARE = 0.1, 0.2, 0.3  # of the bucket, that it demands at those priorities
 LEDGER_SHARE = 0.6  # of a frame that has other things waiting, at most, for new readings and answers
 
 
@@ -42,6 +46,15 @@ class Speaker:
         if self._messages and not self._ledger.announcing:
             return 0
         return self._framer.cost(max(self._ledger.least_room(now_s), LEAST_ROOM) + wire.SECTION_BYTES)
+
+    def demand(self, is_settled: bool) -> None:
+        """After the survey has spoken, it holds bytes back for its next wakes."""
+        is_at_risk = self._ledger.load.needs_air
+        self._demand(Priority.RESCUE, RESCUE_SHARE * is_at_risk)
+        self._demand(Priority.SETTLING, SETTLING_SHARE * (is_at_risk or not is_settled))
+
+    def _demand(self, priority: Priority, share: float) -> None:
+        self._budget.agenda.post_bytes(priority, math.ceil(share * self._budget.depth))
 
     def aside(self, kind: int, body: bytes) -> list[bytes]:
         """The frames of one section that goes now, ahead of all else, or not at all."""
@@ -74,17 +87,17 @@ class Speaker:
     def speak(self, now_s: float, unheard: bool) -> list[bytes]:
         """An `unheard` stake sends nothing but its readings and a rare heartbeat. Nor does one that is refilling."""
         framer, outbox, ledger, timetable = self._framer, self._outbox, self._ledger, self._timetable
-        outbox.is_shared = self._budget.busy_share > 0
+        outbox.is_shared = self._budget.is_demanded(Priority.TILE)
         items, pressing = ([], False) if unheard or ledger.load.saving or ledger.load.keeps_quiet else outbox.waiting()
         news = (item for item in items if not item.sends and item.eager)
-        self._budget.is_behind = self._collides and any(outbox.round - item.due >= BEHIND_ROUNDS for item in news)
+        is_behind = self._collides and any(outbox.round - item.due >= BEHIND_ROUNDS for item in news)
+        self._demand(Priority.BACKLOG, BACKLOG_SHARE * is_behind)
         pressing |= self._messages < HELLOS or outbox.round >= self.heartbeat_round(unheard)
         pressing |= outbox.is_missed and outbox.round >= self._spoke + MISSED_ROUNDS
         pressing |= timetable is not None and timetable.must_speak
         pressing |= outbox.is_linking
         payloads: list[bytes] = []
-        self._budget.is_saving = self._budget.is_overdue = False
-        self._budget.wanted_bytes = 0
+        self._budget.agenda.post("message", None)
         if not pressing and now_s < ledger.idle_until_s:
             return payloads
         if framer.calm and any(item.kind == wire.BASELINES and item.eager > item.sends + 1 for item in items):
@@ -104,8 +117,9 @@ class Speaker:
             first = outbox.size(items[0]) if items and not hurried else rider
             told = timetable.size if timetable else 0
             if room < (wanted := min(for_ledger + first + told, self._most_room)):
-                self._budget.is_saving, self._budget.wanted_bytes = True, framer.cost(wanted)
-                self._budget.is_overdue = outbox.round >= self._spoke + YIELDING_ROUNDS
+                due_s = now_s if outbox.round >= self._spoke + YIELDING_ROUNDS else math.inf
+                waiting = Demand(Action.SEND, Priority.SURVEY, due_s, due_s, size_bytes=framer.cost(wanted))
+                self._budget.agenda.post("message", waiting)
                 break  # save up, so that small records cannot starve a large one
             if max(for_ledger, first) <= framer.whole_body >= LEAST_WHOLE_BYTES:
                 room = min(room, framer.whole_body)  # a message in fragments is lost with any of them

@@ -11,6 +11,7 @@ from icestake.stake.ledger.capacity import Means
 from icestake.stake.model import Model
 from icestake.stake.ports import Reading
 from icestake.stake.radio.budget import Budget
+from icestake.stake.radio.demands import Priority
 from icestake.stake.radio.link import noise_m
 from icestake.stake.radio.neighbours import Neighbours
 from icestake.stake.schedule.ranging import WATCH_LINKS, WATCH_ROUNDS, WATCH_SHARE, YOUNG_RESULTS
@@ -40,7 +41,7 @@ class Vigil:
         """From when it wants a range to each address, most pressing first."""
         neighbours, is_overdue = self._neighbours, self._neighbours.round > OVERDUE_ROUNDS
         is_time = is_overdue or (neighbours.round > FIRST_ROUNDS and not neighbours.listens)
-        if not is_time or self._budget.available < self._model.sheet.ranging.question_bytes:
+        if not is_time or self._budget.limit(Priority.APPOINTMENT) < self._model.sheet.ranging.question_bytes:
             return []
         present = [peer.address for peer in neighbours.present(now_s) if is_overdue or not peer.link]
         present.sort(key=lambda address: self._asked_s.get(address, -math.inf))
@@ -56,7 +57,8 @@ class Vigil:
 
     def keep_appointment(self, now_s: float, address: int) -> list[int]:
         """In place of `choose`, for one of `upcoming`."""
-        return self._ask([address] * (self._budget.available >= self._model.sheet.ranging.question_bytes), now_s)
+        is_paid = self._budget.limit(Priority.APPOINTMENT) >= self._model.sheet.ranging.question_bytes
+        return self._ask([address] * is_paid, now_s)
 
     def take(self, now_s: float, ranges_m: Sequence[float | None]) -> list[Reading]:
         """Takes one result for each address chosen. Returns them in the form of readings, by the unproven time."""
@@ -77,7 +79,7 @@ class Vigil:
         return results
 
     def _ask(self, addresses: list[int], now_s: float) -> list[int]:
-        self._budget.spend(self._model.sheet.ranging.question_bytes * len(addresses))
+        self._budget.spend(self._model.sheet.ranging.question_bytes * len(addresses), Priority.APPOINTMENT)
         for address in addresses:
             self._tries[address], self._asked_s[address] = self._tries.get(address, 0) + 1, now_s
         self._asked = addresses

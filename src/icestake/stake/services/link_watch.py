@@ -69,7 +69,6 @@ class LinkWatch:
     def upcoming(self, now_s: float) -> list[tuple[float, int]]:
         """From when it wants an appointment with each address."""
         if self._keeps_vigil:
-            self._ranger.release_bytes()
             return self._vigil.upcoming(now_s)
         return self._ranger.upcoming(now_s) if self._clock.may_date else []
 

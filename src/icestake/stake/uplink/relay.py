@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from icestake.stake.model import Model
 from icestake.stake.ports import Pattern
 from icestake.stake.radio.budget import Budget
-from icestake.stake.radio.shares import Service
+from icestake.stake.radio.demands import Priority
 from icestake.stake.radio.wire import SECTION_BYTES
 from icestake.stake.uplink import frames, renewals
 from icestake.stake.uplink.frames import ACKS, BULK, HURRY, PROMPT, RANKS, RECEIPT_BYTES, RELEASE, URGENT, Header
@@ -16,14 +16,6 @@ from icestake.stake.uplink.queue import Queue, fullness, order_of
 from icestake.stake.uplink.rounds import Rounds
 from icestake.stake.uplink.trail import Trail
 
-# Shares of the bucket that are left to the survey:
-CALM_SHARE = 0.25  # with the next round's refill, a whole frame
-BULK_SHARE = 0.42  # by bulk, so that renewals that come next find a small frame's bytes
-BUSY_SHARE = 0.6  # while the mesh steps in every round, or readings are at risk
-AT_RISK_SHARE = 0.3  # even by an alarm, while readings are at risk
-# Alarms and answers may cut into those, within an allowance. Without one a relay falls silent, and is reported `cut`.
-ALLOWANCE_SHARE, ALLOWANCE_RATE = 0.7, 0.15  # of the bucket, and of its refill
-BUSY_RATE = 0.06  # of the refill: a second allowance, for reports in a busy mesh. A restart keeps one busy for an hour
 WORTHWHILE_SHARE = 0.25  # of the bucket: a frame that is cut short by the budget is at least this large
 GATHER_ROUNDS = 2  # between frames that are neither urgent nor full: framing would take half of a loaded relay's bytes
 URGENT_RETRY_ROUNDS, RETRY_ROUNDS, MOST_RETRY_ROUNDS = 2, GATHER_ROUNDS + 2, 24
@@ -36,7 +28,7 @@ Sections = list[tuple[int, bytes]]
 
 
 class Relay:
-    """In each wake: `hear` and `reserve`; once the survey has spoken, any `post`, then `speak`."""
+    """In each wake: `hear` and `demand`; once the survey has spoken, any `post`, then `speak`."""
 
     def __init__(self, own_address: int, is_gateway: bool, model: Model, budget: Budget, seed: int) -> None:
         radio = model.sheet.radio
@@ -51,11 +43,9 @@ class Relay:
         self.arrived: list[bytes] = []  # at this gateway
         self._acks: dict[bytes, int] = {}  # with the sendings that are left ...
         self._releases: dict[bytes, int] = {}  # ... likewise
-        self._round = self._serial = self._told_load = self._release_round = self._reserved = self._pruned = 0
+        self._round = self._serial = self._told_load = self._release_round = self._pruned = 0
         self._is_stuck = False  # it had something to send in the last wake, but no bytes or no taker
         self._is_ack_urgent = self._is_ack_new = False
-        self._allowance, self._allowed_each = 0.0, ALLOWANCE_RATE * budget.bytes_per_s * model.round_s
-        self._lent = 0.0  # what is left of the second allowance
         self._is_loaded = False  # parcels keep coming, so it wakes when it has gathered them, and not for each
         self._paused = 0  # no neighbour answers, as in a storm, so only urgent parcels go until this round
         self._gathered = 0  # the round from which a frame need not be full
@@ -82,9 +72,7 @@ class Relay:
     def hear(self, now_s: float, heard: Sequence[bytes], has_uplink: bool = True) -> tuple[list[bytes], list[bytes]]:
         """Returns the receipts that were heard, and the parcels that neighbours say are in the office."""
         self._rounds.wake(now_s)
-        allowed, self._round = self._allowed_each * (self._rounds.number - self._round), self._rounds.number
-        self._allowance = min(self._allowance + allowed, ALLOWANCE_SHARE * self._budget.depth)
-        self._lent = min(self._lent + allowed * BUSY_RATE / ALLOWANCE_RATE, ALLOWANCE_SHARE * self._budget.depth)
+        self._round = self._rounds.number
         self.gradient.wake(self._round, now_s, has_uplink)
         if self._round >= self._pruned + _PRUNE_ROUNDS:
             self._pruned = self._round
@@ -140,56 +128,43 @@ class Relay:
         """Tells the neighbours, who hold the other ends, that these readings are in the office."""
         self._releases[parcel] = RELEASES
 
-    def reserve(self) -> None:
-        """Keeps the bytes of an urgent frame from the survey until `speak`. A busy mesh would take every one."""
-        budget, urgent = self._budget, self._ahead(self._due())
-        if self.gradient.height:
-            budget.shares.enrol(Service.UPLINK)
-        if self.gradient.height and (urgent or self._is_ack_urgent) and not budget.is_needed:
-            wanted = min(_size([*urgent, (ACKS, b"".join(self._acks))]), self.parcel_bytes + SECTION_BYTES)
-            self._reserved = max(min(self._frame_cost + wanted, int(self._allowance), self._most_bytes), 0)
-            budget.spend(self._reserved, Service.UPLINK)
+    def demand(self) -> None:
+        """The bytes of its next frame. A busy mesh would take every one, and a silent relay is reported `cut`."""
+        size_bytes, is_urgent = 0, False
+        if self.gradient.height and (self.queue or self._acks or self.gradient.adverts):
+            due = _but_bulk(self._due())
+            urgent, acks = [each for each in due if each[0] == URGENT], [(ACKS, b"".join(self._acks))]
+            is_urgent = bool(urgent or self._is_ack_urgent)
+            if due or self._acks or self.gradient.adverts:
+                sections = acks + (urgent or self._due_notices() + due)
+                size_bytes = self._frame_cost + min(_size(sections), self.parcel_bytes + SECTION_BYTES)
+        self._budget.agenda.post_bytes(Priority.ALARM, size_bytes * is_urgent)
+        self._budget.agenda.post_bytes(Priority.REPORT, size_bytes * (not is_urgent))
 
     def speak(self) -> list[bytes]:
         """The frames to send, which are paid for."""
-        self._budget.refund(self._reserved, Service.UPLINK)
-        self._reserved, self._is_loaded = 0, self._is_loaded and self._round < self._gathered
+        self.demand()
+        self._is_loaded = self._is_loaded and self._round < self._gathered
         for parcel in self.queue if self.queue and self.gradient.is_sink else ():  # its uplink is back
             self.queue.remove(parcel)
             self.arrived.append(parcel)
         sent: list[bytes] = []
         is_idle = not (self.queue or self._acks or self.trail.owed or self._releases or self._owes_advert())
         while self.gradient.height and not is_idle and (frame := self._next_frame(is_first=not sent)):
-            cost = len(frame) + self._frame_cost - frames.FRAMING_BYTES
-            self._allowance -= max(cost - max(self._spare_bytes(), 0), 0)
-            self._budget.spend(cost, Service.UPLINK)
+            self._budget.spend(len(frame) + self._frame_cost - frames.FRAMING_BYTES, Priority.ALARM)
             sent.append(frame)
+            self.demand()
         self._is_stuck = not (sent or is_idle) and self._round >= self._gathered
         return sent
 
     @property
-    def _most_bytes(self) -> int:
-        return min(self._budget.available, self._budget.limit(Service.UPLINK))
-
-    @property
-    def _is_crowded_out(self) -> bool:
-        """Whether the survey would take every byte, as it does for half an hour after a neighbour's return."""
-        return self._budget.is_busy or self._budget.is_saving
-
-    @property
     def _load(self) -> int:
         """A stake that has no bytes to spare passes for half full, so that parcels go round it."""
-        budget = self._budget
-        is_short = (budget.is_busy or budget.is_needed or budget.is_saving) and not self.gradient.is_sink
-        return self.queue.load(0.5 * is_short)
+        is_short = any(map(self._budget.is_demanded, (Priority.SURVEY, Priority.SETTLING)))
+        return self.queue.load(0.5 * (is_short and not self.gradient.is_sink))
 
     def _due(self) -> Sections:
         return [each for each in self.queue.due(self._round) if each[0] == URGENT or self._round >= self._paused]
-
-    def _ahead(self, due: Sections) -> Sections:
-        """Those that may go ahead of the survey."""
-        is_lent = self._is_crowded_out and self._lent >= self._frame_cost + self.parcel_bytes
-        return [each for each in due if each[0] == URGENT or (is_lent and each[0] != BULK)]
 
     def _owes_advert(self) -> bool:
         """For a new height, or for room in a queue that was full."""
@@ -197,42 +172,28 @@ class Relay:
         has_room = told and any(fullness(told, rank) >= 1 > 2 * fullness(self._load, rank) for rank in RANKS)
         return bool(self.gradient.adverts or has_room)
 
-    def _rooms(self) -> tuple[int, int]:
-        """The bytes of sections that an urgent frame may have, and any other. Below 0, there is no frame."""
-        budget, spare = self._budget, self._spare_bytes()
-        at_risk_bytes = int(AT_RISK_SHARE * budget.depth) * budget.is_needed
-        urgent = max(min(max(spare, 0) + int(self._allowance), budget.available - at_risk_bytes), spare)
-        urgent = min(urgent, self._most_bytes)
-        return min(urgent - self._frame_cost, self._room), min(spare - self._frame_cost, self._room)
-
-    def _spare_bytes(self, calm_share: float = CALM_SHARE) -> int:
-        budget = self._budget
-        if budget.is_saving:
-            return 0
-        share = BUSY_SHARE if budget.is_busy or budget.is_needed else calm_share
-        most_kept = max(int(budget.depth) - budget.aside - self._frame_cost - SECTION_BYTES - self.parcel_bytes, 0)
-        return min(budget.available - min(int(share * budget.depth), most_kept), self._most_bytes)
+    def _room_at(self, priority: Priority) -> int:
+        """The bytes of sections that a frame may have. Below 0, there is no frame."""
+        return min(self._budget.limit(priority) - self._frame_cost, self._room)
 
     def _next_frame(self, is_first: bool) -> bytes | None:
-        urgent_room, room = self._rooms()
+        urgent_room, room = self._room_at(Priority.ALARM), self._room_at(Priority.REPORT)
         acks = list(self._acks)[: max(urgent_room - SECTION_BYTES, 0) // frames.ACK_BYTES * is_first]
         sections: Sections = [(ACKS, b"".join(acks))] if acks else []
         due = self._due()
         if due and due[-1][0] == BULK:
-            others = [each for each in due if each[0] != BULK]
-            left = self._spare_bytes(BULK_SHARE) - self._frame_cost - _size(others)
+            others = _but_bulk(due)
+            left = self._budget.limit(Priority.BULK) - self._frame_cost * (not (others or acks))
             bulk: Sections = []
             _fill(bulk, due[len(others) :], left if left > 0 and not self.gradient.is_congested() else 0)
             due = others + bulk
         to = self.gradient.next_hop(due[0][0], self._load, order_of(*due[0]) < 0) if due else None
         due = [each for each in due if to and (self.gradient.has_room(to, each[0]) or order_of(*each) < 0)]
-        urgent, full_bytes = self._ahead(due), self.parcel_bytes + SECTION_BYTES
+        urgent, full_bytes = [each for each in due if each[0] == URGENT], self.parcel_bytes + SECTION_BYTES
         if urgent and (urgent_room >= min(_size(urgent), full_bytes) or order_of(*urgent[0]) < 0):
             _fill(sections, urgent, urgent_room)
 
-        rest = self._due_receipts()
-        rest += [(RELEASE, parcel) for parcel in self._releases if self._round >= self._release_round]
-        rest += [each for each in due if each[0] != URGENT]
+        rest = self._due_notices() + [each for each in due if each[0] != URGENT]
         is_gathered = self._round >= self._gathered
         is_urgent = len(sections) > bool(acks) or (is_first and urgent_room >= 0 and self.gradient.adverts)
         is_owed = acks and (is_gathered or (self._is_ack_urgent and not due))
@@ -245,13 +206,14 @@ class Relay:
         self._gathered = self._round + GATHER_ROUNDS
         return self._seal(sections, to)
 
-    def _due_receipts(self) -> Sections:
+    def _due_notices(self) -> Sections:
+        """Receipts, and then word of the readings that are in the office."""
         due = self.trail.due(self._round)
         return [
             (kind, b"".join([each for each in due if len(each) == size][: self.parcel_bytes // 2 // size]))
             for kind, size in RECEIPT_BYTES.items()
             if due and len(due[0]) == size
-        ]
+        ] + [(RELEASE, parcel) for parcel in self._releases if self._round >= self._release_round]
 
     def _awaiting(self, sections: Sections) -> bytes:
         """The stake that a frame without parcels rouses: the one that its first receipt is for, if that presses."""
@@ -269,8 +231,6 @@ class Relay:
         header = Header(self._tag, to if to and cargo else self._awaiting(sections), serial, *way)
         frame = frames.seal(header, sections, self._seed)
         if to and cargo:
-            if self._is_crowded_out and cargo[-1][0] != URGENT:
-                self._lent = max(self._lent - self._frame_cost - _size(cargo), 0.0)
             is_prompt = cargo[0][0] == URGENT and gradient.is_idle(to)  # a loaded relay is slow to answer
             wait = URGENT_RETRY_ROUNDS if is_prompt else RETRY_ROUNDS
             failures = gradient.note_sent(to) // PATIENCE
@@ -290,6 +250,10 @@ class Relay:
                 self._release_round = self._round + RELEASE_GAP_ROUNDS
                 _count_down(self._releases, body)
         return frame
+
+
+def _but_bulk(sections: Sections) -> Sections:
+    return [each for each in sections if each[0] != BULK]
 
 
 def _size(offered: Sections) -> int:

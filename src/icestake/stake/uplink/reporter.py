@@ -19,6 +19,7 @@ from icestake.stake.ports import (
 )
 from icestake.stake.radio import wire
 from icestake.stake.radio.budget import Budget
+from icestake.stake.radio.demands import Priority
 from icestake.stake.uplink import parcels, renewals, seals
 from icestake.stake.uplink.account import RESTATE_S, Account
 from icestake.stake.uplink.audits import Audits
@@ -111,7 +112,7 @@ class Reporter:
             has_uplink = quiet_rounds <= max(renewals.TRIP_ROUNDS, UPLINK_S / self._model.round_s)
             receipts, self._released = self._relay.hear(now_s, self._heard, has_uplink)
             self._receipts += receipts
-            self._relay.reserve()
+            self._relay.demand()
 
     def speak(self, now_s: float, output: Output, ledger: Ledger) -> Output:
         """Adds the uplink's frames to a wake's output, and at a gateway the parcels that have arrived."""
@@ -148,7 +149,7 @@ class Reporter:
             self._send_news(-relay.gradient.height[0])
             self._fresh = {code: end_s for code, end_s in self._fresh.items() if code in self._owed and now_s < end_s}
             self._reports.warn(self._state(output), bool(self._fresh))
-            self._reports.send(self._state(output), self._budget.is_busy, self._rounds.number)
+            self._reports.send(self._state(output), self._budget.is_demanded(Priority.SETTLING), self._rounds.number)
             self._send_readings(ledger)
             self._probe_uplink(output)
         sent, arrived, relay.arrived = relay.speak(), relay.arrived, []
