@@ -3,9 +3,11 @@
 from typing import TYPE_CHECKING
 
 __all__ = ["NoRouteError", "Run", "Snapshot", "UserError", "check", "load_scenario", "open_run", "plan", "simulate"]
+__all__ += ["withdraw_hazard"]
 
 if TYPE_CHECKING:
     from icestake.api import NoRouteError, Run, Snapshot, UserError, check, load_scenario, open_run, plan, simulate
+    from icestake.api import withdraw_hazard as withdraw_hazard
 else:
 
     def __getattr__(name: str) -> object:

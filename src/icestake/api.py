@@ -7,6 +7,7 @@ from os import PathLike
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, TypeAlias
 
+import numpy as np
 import pyarrow as pa
 import shapely
 
@@ -18,20 +19,23 @@ from icestake.field.briefing import changes
 from icestake.field.crevasses.inventory import Crevasse
 from icestake.field.fitness import refuse_to_run
 from icestake.field.gis.avoid import read_avoided
-from icestake.field.ground import KINDS, Ground, Hazard
+from icestake.field.gis.enclosure import barred_by, outlines_of
+from icestake.field.ground import KINDS, Ground, Hazard, Seen
 from icestake.field.lasting_route import lasting_route
 from icestake.field.links.acks import acknowledged
 from icestake.field.routing.route import MARGIN_M, NoRouteError, beside_stake, route_through
 from icestake.field.shapes import region_polygons
 from icestake.field.survey import STATES, Moment, Survey
+from icestake.field.zones import hazard_files
+from icestake.field.zones.inspections import check_note
 from icestake.record.check import check_runs
 from icestake.record.clear_ground import clear_shares
 from icestake.record.crevasse_scores import crevasse_scores
 from icestake.record.journal import recover_where_possible
 from icestake.record.report import Report
-from icestake.stake.ports import RadioSheet
+from icestake.stake.ports import DAY_S, RadioSheet
 from icestake.times import Span, Time, span_s, survey_s
-from icestake.world.run_folder import RUN_FILE
+from icestake.world.run_folder import RUN_FILE, read_run
 from icestake.world.scenario import Scenario, load_scenario
 from icestake.world.settings import GroundFiles
 
@@ -39,9 +43,12 @@ if TYPE_CHECKING:
     from icestake.field.plan import Plan
 
 __all__ = ["NoRouteError", "Run", "Snapshot", "UserError", "check", "load_scenario", "open_run", "plan", "simulate"]
+__all__ += ["withdraw_hazard"]
 
 Location = str | PathLike[str]
 Point: TypeAlias = tuple[float, float] | shapely.Point | str  # text is a stake's id
+Area: TypeAlias = Location | shapely.Geometry | tuple[float, float]
+_WIDEST_M = 1000.0
 _CHECKER_BYTES = 1.4e9  # of memory, for each process that reads a long record
 _MAPPED_READING_BYTES = 100
 _VELOCITY_DAYS = {"m/yr": 365.25, "m/day": 1.0, None: None}
@@ -165,6 +172,13 @@ def open_run(folders: Location | Iterable[Location], *, max_slope_deg: float | N
     return Run(survey)
 
 
+def withdraw_hazard(folders: Location | Iterable[Location], name: str) -> None:
+    """Takes back a recorded hazard, for good. A run that is open already keeps it."""
+    for run in (runs := _folders(folders)):
+        read_run(run)  # refuses any other folder
+    hazard_files.withdraw_hazard(runs, name)
+
+
 class Run:
     def __init__(self, survey: Survey) -> None:
         self.survey = survey
@@ -177,6 +191,28 @@ class Run:
     def seconds(self, time: Time | None = None) -> float:
         """Since the start. Text is read as `--at` reads it."""
         return survey_s(time, self.start, self.survey.present_s)
+
+    def record_hazard(self, area: Area, note: str, at: Time, *, width_m: float = 0.0) -> str:
+        """Saves a hazard that a crew marked `at` that time, and returns its id. Later snapshots have it.
+
+        `area` is a GIS file, or any shape or point in the survey's x and y.
+        """
+        survey = self.survey
+        check_note(note)
+        if not 0 <= width_m <= _WIDEST_M:
+            raise UserError(f"a hazard's width must be from 0 to {_WIDEST_M:,.0f} metres, not {width_m:g}")
+        if (t_s := survey_s(at, self.start, survey.sure_s)) > survey.present_s + DAY_S:
+            raise UserError(f"that time is in the future: the run has reached {survey.when(survey.present_s)}")
+        if isinstance(area, str | PathLike):
+            area = read_avoided(Path(area), survey.crs, survey.box).hazard.area
+        shape = area if isinstance(area, shapely.Geometry) else shapely.Point(_xy(area))
+        is_sound = np.isfinite(shapely.get_coordinates(shape)).all()
+        if not (is_sound and shape.intersects(shapely.box(*survey.box))):
+            raise UserError("the hazard lies outside the survey; give it in the survey's x and y")
+        marked = barred_by(outlines_of(shape)).buffer(width_m / 2 * survey.map_scale, quad_segs=4)
+        name = hazard_files.record_hazard(survey.runs, t_s, note, marked)
+        survey.recorded = hazard_files.read_hazards(survey.runs)
+        return name
 
 
 class Snapshot:
@@ -209,6 +245,11 @@ class Snapshot:
         """Closed ones too. Each has an `id`, a `state`, a `line`, and the ground that it bars as its `hazard`."""
         return self.moment.crevasses
 
+    @property
+    def hazards(self) -> list[Seen]:
+        """Those that crews have recorded. Each has a `name`, `t_s`, a `note`, and the `area` that it closes now."""
+        return self.moment.seen
+
     @cached_property
     def ground(self) -> Ground:
         return self.moment.ground()
@@ -227,11 +268,7 @@ class Snapshot:
     def place(self, point: Point) -> tuple[float, float]:
         """Raises `NoRouteError` for a stake that is not usable, since its point may be far from it."""
         if not isinstance(point, str):
-            try:
-                x, y = shapely.Point(point).coords[0][:2]
-            except (TypeError, ValueError, IndexError):
-                raise UserError(f"{point!r} is no place; give (x, y) or a stake's id, and `via` as a list") from None
-            return x, y
+            return _xy(point)
         moment, stakes = self.moment, self.moment.stakes
         if point not in stakes.names:
             raise UserError(f"{point!r} is neither a stake's id, nor X,Y in metres, nor LAT,LON such as 46.51N,8.03E")
@@ -265,6 +302,14 @@ class Snapshot:
             return route_through(ground, stops, margin_m)
 
         return lasting_route(self.moment, self.ground, until_s, router) if until_s > self.t_s else router(self.ground)
+
+
+def _xy(point: object) -> tuple[float, float]:
+    try:
+        x, y = shapely.Point(point).coords[0][:2]
+    except (TypeError, ValueError, IndexError):
+        raise UserError(f"{point!r} is no place; give (x, y) or a stake's id, and `via` as a list") from None
+    return x, y
 
 
 def _hazards(avoid: Iterable[shapely.Geometry | Hazard], ground: Ground) -> list[Hazard]:

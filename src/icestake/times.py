@@ -51,7 +51,29 @@ def survey_s(time: Time | None, start: datetime | None, present_s: float) -> flo
 def _date(text: str) -> datetime:
     """A day alone begins at midnight UTC, as a scenario's `start` does."""
     try:
-        date = datetime.fromisoformat(text)
+        date = datetime.fromisoformat(text.replace(" UTC", "Z"))
     except ValueError:
         raise UserError(f"{text!r} is not a date such as 2027-07-03 or 2027-07-03T06:00+02:00") from None
     return date.replace(tzinfo=UTC) if _DAY.fullmatch(text) else date
+
+
+def time_text(t_s: float) -> str:
+    """Such as `8 h 00 min` or `12 d 06 h`."""
+    minutes, seconds = divmod(round(t_s), 60)
+    hours, minutes = divmod(minutes, 60)
+    days, hours = divmod(hours, 24)
+    parts = [f"{days} d {hours:02} h"] if days else [f"{hours} h"]
+    parts += [f"{minutes:02} min"] * bool(minutes or seconds or not days) + [f"{seconds:02} s"] * bool(seconds)
+    return " ".join(parts)
+
+
+def when_text(t_s: float, start: datetime | None) -> str:
+    """A date that `--at` takes, in the zone of `start`, or this computer's if that is UTC. Undated, as `time_text`."""
+    if start is None:
+        return time_text(t_s)
+    return local(t_s, start).isoformat(" ", "minutes").replace("+00:00", " UTC")
+
+
+def local(t_s: float, start: datetime) -> datetime:
+    date = start + timedelta(seconds=round(t_s))
+    return date if start.utcoffset() else date.astimezone()

@@ -22,6 +22,7 @@ from icestake.field.map.page import _globe, write_ground_page, write_page
 from icestake.field.routing.route import MARGIN_M, NoRouteError, find_route
 from icestake.field.routing.shortest import shortest_way
 from icestake.field.survey import Survey
+from icestake.record.writer import RecordWriter
 from tests.field.browser import CHROMIUM, browser
 from tests.field.support import write
 from tests.field.test_commands import icestake
@@ -481,3 +482,26 @@ def test_the_page_agrees_with_the_commands_at_every_time_of_a_season_with_restar
             assert [each[name] for each in shown] == [each[name] for each in facts]
         assert about["clearKm2"] == pytest.approx(moment.ground().clear_km2)
         assert bool(page.run(f"view.survey.vanishedRings({number}).length")) == moment.vanished.any()
+
+
+def test_the_page_shows_a_recorded_hazard_and_a_possible_gap_and_routes_round_them(chromium, tmp_path):
+    run, hole, (page, _) = gap_run(tmp_path, lambda hour: 0), (425_110, 5_150_180), chromium
+    with RecordWriter(run, "alarmed") as writer:
+        for row in range(72, 81):
+            writer.alarm(22 * 3600, f"S{row}", f"S{row + 9}", "opening", True)
+    icestake("hazard", run, "--point", "425110,5150180", "--note", NOTE, "--at", "12h")
+    icestake("map", run, "--out", tmp_path / "map.html")
+    icestake("map", run, "--out", tmp_path / "map.png")
+    assert share_of(tmp_path / "map.png", "hazard") > 1e-4
+    page.resize(1400, 860)
+    page.open(tmp_path / "map.html")
+    assert "a hazard that a crew saw" in page.text("legend") and "a possible gap" in page.text("legend")
+    page.click(*pixel(page, ORIGIN + XY[[75, 76, 84, 85]].mean(axis=0)))
+    assert page.text("info-title") == "A possible gap"
+    page.click(*pixel(page, hole))
+    assert NOTE in page.text("info-facts") and "12 h 00 min" in page.text("info-facts")
+    slide_to(page, 2)
+    assert "not seen yet" in page.text("info-facts")
+    route(page, (425_060, 5_150_180), (425_160, 5_150_180))
+    way = shapely.LineString(np.add(page.run("view.selected.route.way"), page.run("view.survey.origin")))
+    assert way.distance(shapely.Point(hole)) > 10 and not page.errors

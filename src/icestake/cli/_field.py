@@ -90,6 +90,8 @@ def describe(moment: "Moment", ground: "Ground | None" = None) -> None:
         click.echo(f"Their reports are overdue, so their ground is closed until those arrive: {_some(late)}.")
     if len(moment.unpublished):
         click.echo(f"{len(moment.unpublished):,} planted stakes have no estimate in these folders.")
+    if ground and (seen := ground.of_kind("hazard")):
+        click.echo(f"Hazards that crews have recorded, whose ground is closed: {len(seen):,}.")
     if ground and ground.inspected:
         click.echo(f"Inspections in force, which lift older bars: {len(ground.inspected):,}.")
     if ground and moment.anywhere:
@@ -134,7 +136,7 @@ def describe_saved(saved: "HandheldMap", ground: "Ground") -> None:
         and (age_s := saved.present_s - saved.t_s) > _MISSED_MAPS * saved.stamp.every_s * saved.stamp.speedup
     ):
         click.echo(f"STOPPED {time_text(age_s)} ago: this file has had no news of hazards since.")
-    for kind, what in (("crevasse", "Opening links"), ("vanished", "Vanished stakes")):
+    for kind, what in (("hazard", "Recorded hazards"), ("crevasse", "Opening links"), ("vanished", "Vanished stakes")):
         if barred := shapely.union_all([hazard.area for hazard in ground.of_kind(kind)]):
             click.echo(f"{what} bar {barred.area / ground.map_scale**2 / 1e4:,.1f} hectares.")
 

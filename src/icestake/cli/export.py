@@ -20,7 +20,7 @@ def command(runs: tuple[Path, ...], out: Path, tracks: bool, at: str | None) -> 
     """Export stakes, regions, uncertain zones and crevasses.
 
     \b
-    .gpkg     the layers stakes, regions, zones, crevasses, links, alarms and any inspections, in the survey's CRS
+    .gpkg     the layers stakes, regions, zones, crevasses, links, alarms and any hazards and inspections
     .geojson  the same but for links and alarms, in WGS84, each feature with its layer's name
     .gpx      stakes as waypoints; zone borders, crevasses and inspections as tracks
     .csv      one row a stake
@@ -50,6 +50,7 @@ def command(runs: tuple[Path, ...], out: Path, tracks: bool, at: str | None) -> 
             ground = moment.ground()
             layers += [export.zone_layer(ground), export.crevasse_layer(crevasses, survey)]
             layers += [export.inspection_layer(ground, survey)] * bool(ground.inspected)
+            layers += [export.hazard_layer(moment)] * (bool(moment.seen) and suffix != ".gpx")
         if suffix == ".gpkg":
             layers += [export.link_layer(moment), export.alarm_layer(moment)]
         step("writing")

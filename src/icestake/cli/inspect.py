@@ -35,8 +35,9 @@ def command(
 ) -> None:
     """Record that a crew found some ground sound. It takes --area, --note, --for and --at.
 
-    That lifts its bars until the span ends, or there is newer evidence of opening. Rock, steep ice and ground that
-    no stake vouches for stay closed. Give the folders of all machines: it is saved in each.
+    That lifts its bars until the span ends, or there is newer evidence of opening. Recorded hazards, rock, steep ice
+    and ground that no stake vouches for stay closed. To record a danger, use `hazard`.
+    Give the folders of all machines: it is saved in each.
     """
     options = {"--area": area, "--note": note, "--for": span_s, "--at": at}
     missing = [name for name, value in options.items() if value is None]
@@ -68,13 +69,10 @@ def _record(runs: tuple[Path, ...], area: Path, note: str, span_s: float, at: st
     from icestake.api import open_run
     from icestake.field.gis.avoid import read_polygons
     from icestake.field.survey import time_text
-    from icestake.field.zones.inspections import record_inspection
+    from icestake.field.zones.inspections import check_note, record_inspection
     from icestake.times import survey_s
 
-    if not note.strip():
-        raise UserError("--note is empty; say who looked, and what they found")
-    if not note.replace("\n", " ").replace("\t", " ").isprintable():
-        raise UserError("--note has characters that cannot be printed")
+    check_note(note)
     if not span_s:
         raise UserError("--for must be longer than no time")
     survey = (run := open_run(runs)).survey
@@ -105,6 +103,8 @@ def _record(runs: tuple[Path, ...], area: Path, note: str, span_s: float, at: st
         )
     for line in (line for each in own for line in _lifted(moment, each)):
         click.echo(line)
+    for seen in (seen for seen in moment.seen if any(seen.area.intersects(each.area) for each in own)):
+        click.echo(f"It does not lift the hazard {printable(seen.hazard.name)}")
     click.echo(f"To take it back, run this command on the same folders with only --withdraw {name}.")
 
 

@@ -48,13 +48,14 @@ Data = dict[str, Any]
 def changes(then: Moment, now: Moment) -> Data:
     """As `icestake status --since --json` prints them. Each list is ranked."""
     before, after = then.ground(), now.ground()
-    gaps = _unlisted(after, now.survey.range_m)
+    gaps = possible_gaps(after, now.survey.range_m)
     return {
         "from_s": then.t_s,
         "t_s": now.t_s,
+        "hazards": [row | {"new": row["t_s"] > then.t_s} for row in hazard_rows(now)],
         "crevasses": _crevasses(then, now, after),
         "enough_readings": now.slowest_shown is not None,
-        "possible_gaps": _possible_gaps(then, now, before, gaps),
+        "possible_gaps": _gap_rows(then, now, before, gaps),
         "clear_km2": {"then": before.clear_km2, "now": after.clear_km2},
         "ground_lost": _ground_lost(then, now, before, after, gaps),
         "visits": _visits(then, now, before, after),
@@ -65,6 +66,21 @@ def changes(then: Moment, now: Moment) -> Data:
 def _place(point: shapely.Point, survey: Survey) -> Data:
     degrees = degree_columns(np.array([point]), survey.crs, survey.box)
     return {"x": round(point.x, 1), "y": round(point.y, 1)} | {name: each.item() for name, each in degrees.items()}
+
+
+def hazard_rows(moment: Moment) -> list[Data]:
+    """Those that crews have recorded, newest first, with the ground that each closes now."""
+    survey = moment.survey
+    return [
+        {"id": each.name, "note": each.note, "t_s": each.t_s, "seen": survey.when(each.t_s)}
+        | _extent(each.area, survey)
+        for each in reversed(moment.seen)
+    ]
+
+
+def hazard_text(row: Data) -> str:
+    where = f"closes {row['hectares']:,.2f} ha at {_place_text(row['at'])}"
+    return f"{row['id']}{' (new)' * row.get('new', False)} {where}; seen {row['seen']}: {row['note']!r}"
 
 
 def _crevasses(then: Moment, now: Moment, ground: Ground) -> list[Data]:
@@ -110,14 +126,14 @@ def _extent(piece: shapely.Polygon, survey: Survey) -> Data:
     return {"hectares": hectares, "at": _place(piece.representative_point(), survey)}
 
 
-def _unlisted(ground: Ground, range_m: float) -> list[shapely.Polygon]:
+def possible_gaps(ground: Ground, range_m: float) -> list[shapely.Polygon]:
     """The pieces of ground in which links show a gap that may be there, away from every listed crevasse."""
     listed = shapely.union_all([hazard.area for hazard in ground.of_kind("crevasse")])
     own = listed.buffer(_OWN_RANGES * range_m)
     return [piece for piece in _pieces(ground.gaping.difference(listed.buffer(_BESIDE_M))) if not own.covers(piece)]
 
 
-def _possible_gaps(then: Moment, now: Moment, before: Ground, gaps: list[shapely.Polygon]) -> list[Data]:
+def _gap_rows(then: Moment, now: Moment, before: Ground, gaps: list[shapely.Polygon]) -> list[Data]:
     """One is new if any of its ground is."""
     known = _carried(before.gaping, then, now)
     rows = [_extent(piece, now.survey) | {"new": bool(_pieces(piece.difference(known)))} for piece in gaps]
@@ -128,7 +144,7 @@ def _ground_lost(then: Moment, now: Moment, before: Ground, after: Ground, gaps:
     """Ice that was clear and is not."""
     fixed = shapely.union_all([hazard.area for hazard in now.survey.fixed_hazards])
     lost = _carried(before.clear, then, now).difference(after.clear).difference(fixed)
-    named = [hazard for hazard in after.hazards if hazard.kind in ("crevasse", "vanished")]
+    named = [hazard for hazard in after.hazards if hazard.kind in ("hazard", "crevasse", "vanished")]
     areas, late = [hazard.area for hazard in named] + gaps, {*now.stakes.take(now.overdue).ids}
     kinds = ["overdue" if kind == "vanished" and name in late else kind for kind, name, _ in named]
     tree, kinds = shapely.STRtree([*areas, after.forsaken]), [*kinds, *["gap"] * len(gaps), "vanished"]
@@ -157,7 +173,7 @@ def _causes(moment: Moment, ground: Ground) -> dict[str, np.ndarray]:
     stakes, survey = moment.stakes, moment.survey
     rows = {state: stakes.stake[moment.states == STATES.index(state)] for state in ("silent", "lost")}
     rows["lost"] = np.union1d(rows["lost"], moment.unpublished)
-    gaps = shapely.MultiPolygon(_unlisted(ground, survey.range_m))
+    gaps = shapely.MultiPolygon(possible_gaps(ground, survey.range_m))
     rows["gap"] = np.flatnonzero(shapely.intersects_xy(gaps, *moment.last_places.T))
     fill = survey.log_fills.at(moment.t_s)
     rows["full"] = np.flatnonzero(np.isfinite(fill) & (fill >= 1))
@@ -211,6 +227,7 @@ def describe_changes(found: Data) -> str:
     crevasses += _first(list(map(_gap_text, found["possible_gaps"])))
     late = f"{len(found['late']):,} stakes' reports are only late; their ground reopens when those arrive"
     sections = {
+        "hazards": list(map(hazard_text, found["hazards"])),
         "crevasses": crevasses
         or ["none is new or growing" if found["enough_readings"] else "too few readings to tell"],
         "ground": [clear, *_first(list(map(_loss_text, found["ground_lost"]))), *[late] * bool(found["late"])],

@@ -31,6 +31,7 @@ _INSPECTION_COLUMNS = pa.schema(
     {"id": pa.string(), "note": pa.string(), "t_s": pa.float64(), "until_s": pa.float64()}
     | dict.fromkeys(("inspected", "until"), pa.string())
 )
+_HAZARD_COLUMNS = pa.schema({"id": pa.string(), "note": pa.string(), "t_s": pa.float64(), "seen": pa.string()})
 
 
 def stake_layer(moment: Moment) -> Layer:
@@ -88,6 +89,16 @@ def inspection_layer(ground: Ground, survey: Survey) -> Layer:
     named = [dict(zip(_INSPECTION_COLUMNS.names, row, strict=True)) for row in rows]
     polygons = np.array([polygon for _, polygon in parts], object)
     return Layer("inspections", "Polygon", polygons, pa.Table.from_pylist(named, _INSPECTION_COLUMNS))
+
+
+def hazard_layer(moment: Moment) -> Layer:
+    """Those that crews have recorded, with the ground that each closes now."""
+    rows = [
+        {"id": each.name, "note": each.note, "t_s": each.t_s, "seen": moment.survey.date(each.t_s)}
+        for each in moment.seen
+    ]
+    areas = np.array([shapely.MultiPolygon(polygons_of(each.area).tolist()) for each in moment.seen], object)
+    return Layer("hazards", "MultiPolygon", areas, pa.Table.from_pylist(rows, _HAZARD_COLUMNS))
 
 
 def crevasse_layer(crevasses: Sequence[Crevasse], survey: Survey) -> Layer:

@@ -12,6 +12,7 @@ from icestake.field.shapes import polygons_of
 
 # Each kind of hazard, and what a sentence calls one.
 KINDS = {
+    "hazard": "a hazard that a crew saw",
     "crevasse": "a crevasse",
     "vanished": "a vanished stake",
     "avoid": "a no-go area",
@@ -34,6 +35,19 @@ class Inspection(NamedTuple):
     until_s: float
     note: str
     area: shapely.Geometry
+
+
+class Seen(NamedTuple):
+    """A hazard that a crew recorded."""
+
+    name: str  # of its file
+    t_s: float  # when the crew marked it
+    note: str
+    area: shapely.Geometry
+
+    @property
+    def hazard(self) -> Hazard:
+        return Hazard("hazard", f"{self.name}: {' '.join(self.note.split())}", self.area)
 
 
 @dataclass(frozen=True, eq=False)
@@ -67,7 +81,7 @@ class Ground:
         """The inspections, less the ground that newer evidence has barred again."""
         if not self.inspected:
             return []
-        bars = [hazard.area for hazard in self.hazards if hazard.kind in ("crevasse", "vanished")]
+        bars = [hazard.area for hazard in self.hazards if hazard.kind in ("hazard", "crevasse", "vanished")]
         barred = shapely.union_all([self.broken, *bars])
         return [each._replace(area=each.area.difference(barred)) for each in self.inspected]
 

@@ -169,17 +169,18 @@ def blank_map(name: str, ground: Ground) -> HandheldMap:
 
 
 def with_bars(survey: Survey) -> HandheldMap:
-    """The blank map, and all that the record's links bar. It shows slow gaps days before any one stake can.
+    """The blank map, the recorded hazards, and all that the record's links bar.
 
+    It shows slow gaps days before any one stake can.
     To one host's folder the links to other hosts seem torn, so it gives only the crevasses that it lists.
     """
     moment, nothing = survey.at(), shapely.Polygon()
     ground, is_partial = moment.ground(), survey.news is None and len(moment.unpublished)
     fixed = Ground(0.0, survey.crs, survey.box, nothing, survey.fixed_hazards, ground.outline, 0, survey.map_scale)
-    blank, found = blank_map(survey.name, fixed), [(each.name, each.area) for each in ground.of_kind("crevasse")]
+    blank, found = blank_map(survey.name, fixed), [*ground.of_kind("hazard"), *ground.of_kind("crevasse")]
     bars = [
-        Avoided(kind="crevasse", name=name, area=area, seen=Sighting(t_s=ground.t_s, area=area), is_loaded=True)
-        for name, area in (*found, ("possible gaps", nothing if is_partial else ground.broken))
+        Avoided(kind=kind, name=name, area=area, seen=Sighting(t_s=ground.t_s, area=area), is_loaded=True)
+        for kind, name, area in (*found, ("crevasse", "possible gaps", nothing if is_partial else ground.broken))
         if not area.is_empty
     ]
     return blank.model_copy(update={"t_s": ground.t_s, "hazards": [*bars, *blank.hazards]})

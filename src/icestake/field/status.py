@@ -13,6 +13,7 @@ import numpy as np
 from icestake.cores import cores, forked_map
 from icestake.errors import UserError
 from icestake.field.present import behind_s, is_abandoned
+from icestake.field.zones.hazard_files import damage_text, read_hazards
 from icestake.field.zones.inspections import read_inspections
 from icestake.field.zones.vouched import SILENT_ROUNDS, is_silent
 from icestake.office.news import News
@@ -66,6 +67,7 @@ def read_status(runs: Sequence[Path]) -> Data:
         columns |= {"mw": run.drawn.mw, "battery_days": np.maximum(run.drawn.empty_s - t_s, 0) / DAY_S}
     cells = zip(*(map(_finite, column[rows].tolist()) for column in columns.values()), strict=True)
     names, budget = np.array(run.ids, object), run.scenario.hardware.radio.budget_bytes_per_hour
+    recorded = read_hazards(runs)
     return {
         "t_s": t_s,
         "round": run.rounds,
@@ -80,6 +82,8 @@ def read_status(runs: Sequence[Path]) -> Data:
         "silent": names[rows[silent[rows]]].tolist(),
         "unable": names[is_unable].tolist(),
         "alarms": [alarm._asdict() for alarm in alarms],
+        "hazards": [{"id": each.name, "t_s": each.t_s, "note": each.note} for each in recorded.standing],
+        "damaged_hazards": [damage_text(*each) for each in recorded.damaged.items()],
         "inspections": [
             {"id": each.name, "t_s": each.t_s, "until_s": each.until_s, "note": each.note}
             for each in read_inspections(runs)
@@ -189,6 +193,7 @@ def describe(status: Data) -> str:
         lines.append(f"Host {named} reached too few others lately: readings may not outlive a rack or two machines.")
     if unable := status["unable"]:
         lines.append(f"{len(unable):,} stakes {UNABLE}")
+    lines += [f"WARNING: {each}." for each in status["damaged_hazards"]]
     if status["stakes"]:
         lines += ["", *(f"{name:<12}{value}" for name, value in _rows(status))]
     return "\n".join(lines)
@@ -196,6 +201,9 @@ def describe(status: Data) -> str:
 
 def _rows(status: Data) -> Iterator[tuple[str, str]]:
     share, stakes, budget = status["open_share"], status["stakes"], status["budget"]
+    if hazards := status["hazards"]:
+        yield "hazards", f"{len(hazards):,} recorded by crews"
+        yield from _some([f"{each['id']}: {each['note']!r}" for each in reversed(hazards)])
     when = "then" if status["stopped"] else "now"
     yield (
         "open share",

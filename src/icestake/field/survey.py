@@ -17,7 +17,7 @@ from icestake.errors import UserError
 from icestake.field.crevasses.detect import places_of, slowest_shown
 from icestake.field.crevasses.inventory import Crevasse, Inventory
 from icestake.field.crevasses.searches import SEARCH_EVERY_S, Published, search_times
-from icestake.field.ground import Ground, Hazard, Inspection
+from icestake.field.ground import Ground, Hazard, Inspection, Seen
 from icestake.field.kept import Kept
 from icestake.field.links.acks import read_histories
 from icestake.field.links.held_back import held_readings
@@ -42,7 +42,9 @@ from icestake.field.zones.broken_links import (
     parted_links,
     torn_links,
 )
+from icestake.field.zones.hazard_files import read_hazards
 from icestake.field.zones.inspections import in_force, read_inspections, ridden_on
+from icestake.field.zones.riding import Rides
 from icestake.field.zones.silenced import silenced_bars
 from icestake.field.zones.stretched import around, still_stretched, stretched_ground, stretched_stakes
 from icestake.field.zones.trail import Stops, Trail
@@ -68,6 +70,7 @@ from icestake.stake.clock.logbook import UNKNOWN_DOWNTIME_S
 from icestake.stake.ledger.records import FIRST_NOTICED
 from icestake.stake.ports import DAY_S, DataSheet
 from icestake.stake.uplink.renewals import lease_s
+from icestake.times import time_text, when_text
 from icestake.world.run_folder import KEPT_FOLDER, SCENARIO_FOLDER, read_run
 
 STATES = ("usable", "silent", "ambiguous", "wide", "lost", "vanished")
@@ -98,7 +101,7 @@ class Survey:
         self.gps, self.planted_s = scenario.stakes.gps, scenario.stakes.planted_s
         self.gateways = np.array([row for row in range(len(self.gps)) if scenario.stakes.is_gateway(row)], int)
         self.waypoints = scenario.stakes.xy  # where each was to be planted, or NaN
-        self.inspections = read_inspections(runs)
+        self.inspections, self.recorded = read_inspections(runs), read_hazards(runs)
         self._ground = scenario.ground
         self.max_slope_deg = scenario.ground.max_slope_deg if max_slope_deg is None else max_slope_deg
         self.record, self.log = run.record, scenario.readings
@@ -175,6 +178,10 @@ class Survey:
         return Stops(self.published, self.round_s, self.range_m, self.sheet.terrain.max_speed_m_per_day)
 
     @cached_property
+    def rides(self) -> Rides:
+        return Rides(self.past)
+
+    @cached_property
     def link_alarms(self) -> LinkAlarms:
         return LinkAlarms(self.past, self.round_s, self.range_m, self.gps)
 
@@ -241,6 +248,9 @@ class Survey:
     def date(self, t_s: float) -> str | None:
         """In ISO 8601, if the scenario has a `start`."""
         return (self.start + timedelta(seconds=round(t_s))).isoformat() if self.start else None
+
+    def when(self, t_s: float) -> str:
+        return when_text(t_s, self.start)
 
     @cached_property
     def log_fills(self) -> LogFills:
@@ -440,9 +450,20 @@ class Moment:
         if not torn.is_empty:
             vouched = less_carried_off(vouched, torn, *self._receivers, survey.range_m)
             vouched = less_necks(vouched, torn, survey.range_m)
-        hazards += survey.fixed_hazards
+        hazards = [*(each.hazard for each in self.seen), *hazards, *survey.fixed_hazards]
         more = survey.terrain.ice, zones.unplaced, survey.map_scale, inspected, broken, gaping, forsaken
         return Ground(t_s, survey.crs, survey.box, vouched, hazards, *more)
+
+    @cached_property
+    def seen(self) -> list[Seen]:
+        """The hazards that crews had recorded, each with the ground that it closes. The present has them all."""
+        survey = self.survey
+        known = [each for each in survey.recorded.all_standing() if min(each.t_s, survey.sure_s) <= self.t_s]
+        trails = [self._trail_from(min(each.t_s, self.t_s)) for each in known]
+        return [
+            each._replace(area=survey.rides.closed_by(each, trail, self.stakes))
+            for each, trail in zip(known, trails, strict=True)
+        ]
 
     def _named_bars(self, crevasses: Sequence[Crevasse]) -> list[tuple[str, str, Bar]]:
         named = [("crevasse", each.id, Bar(each.hazard, each.first_seen_s, each.links)) for each in crevasses]
@@ -650,13 +671,3 @@ def sensitivity_text(slowest_m_per_day: float | None) -> str:
     if slowest_m_per_day is None:
         return "Only a sudden, wide opening could show: most links lack two days of readings, or recent ones."
     return f"These readings show a 300 m crevasse from about {float(f'{100 * slowest_m_per_day:.1g}'):,.0f} cm/day."
-
-
-def time_text(t_s: float) -> str:
-    """Such as `8 h 00 min` or `12 d 06 h`."""
-    minutes, seconds = divmod(round(t_s), 60)
-    hours, minutes = divmod(minutes, 60)
-    days, hours = divmod(hours, 24)
-    parts = [f"{days} d {hours:02} h"] if days else [f"{hours} h"]
-    parts += [f"{minutes:02} min"] * bool(minutes or seconds or not days) + [f"{seconds:02} s"] * bool(seconds)
-    return " ".join(parts)

@@ -23,6 +23,7 @@ from icestake.office.folder import adding, locked, open_office, settle_name, was
 from icestake.office.intake import TABLES, Intake
 from icestake.office.sources import Kind, find_sources
 from icestake.office.tables import Tables, read_part, read_parts
+from icestake.office.tapes import is_tape_table, read_tapes
 from icestake.record.office_parts import Count, as_text, flaws_of, parsed, read_counts, shortfalls
 from icestake.stake.ledger.disk import reading_id, stem_of
 from icestake.stake.ports import Reading
@@ -54,6 +55,7 @@ def import_sources(
     found = find_sources([*sources, *ours], out, problems)
     open_office(out, scenario)
     work = _Import(scenario, out, problems, {path.resolve() for _, path in find_sources(ours, out, [])})
+    work.named = {path.resolve() for path in sources}
     if takes_over:
         with noted_in(problems), locked(out):
             work.authority.take_over()
@@ -76,6 +78,7 @@ class _Import:
         self.intake, self.files, self.receipts = Intake(self._ids, _misdated(out)), 0, 0
         self.notes: dict[str, None] = {}
         self.offices: list[Path] = []
+        self.named: set[Path] = set()  # the sources as they were given
         self._done, self.counts = _done(out)
         self.authority = Authority(Path(scenario.name).resolve(), out)
         self._is_real, self._was_unnamed = False, was_unnamed(out)
@@ -99,6 +102,8 @@ class _Import:
                 intake.add_readings(readings)
                 self._offers += [(path, each) for each in offers]
                 self.files += 1
+            elif kind == Kind.LIST and is_tape_table(path):
+                self._read_tapes(path)
             elif kind == Kind.LIST:
                 readings, is_checked = read_crew_list(path, self._scenario, self._belonging(path), self._problems)
                 intake.add_readings(readings, is_checked=is_checked)
@@ -174,6 +179,16 @@ class _Import:
                 f"{path} gives {len(ids):,} readings otherwise than the office has them, such as {min(ids)!r}. "
                 f"The office's stand, and these are kept in {self._out / 'conflicts'}"
             )
+
+    def _read_tapes(self, path: Path) -> None:
+        """A table that was only found in a folder may be anything, such as a log of radio ranges."""
+        if path.resolve() not in self.named | self._ours:
+            raise UserError(f"{path} names no survey. If it is a table of taped ranges, give it as a source by itself")
+        start = self._scenario.start if self._is_real or read_run(self._out)["is_real"] else None
+        latest_s = time.time() - start.timestamp() + spool.MOST_AHEAD_S if start else math.inf
+        self.intake.add_readings(tapes := read_tapes(path, self._scenario, latest_s))
+        self.notes[f"{path} has {len(tapes):,} taped ranges."] = None
+        self.files += 1
 
     def _read_parcels(self, path: Path) -> None:
         content, receipts = readable_bytes(path), spool.receipts_of(path)

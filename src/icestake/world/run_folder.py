@@ -23,7 +23,7 @@ log = logging.getLogger(__name__)
 VERSION = 1
 RUN_FILE = "run.json"
 SCENARIO_FOLDER = "scenario"
-INSPECTIONS_FOLDER, REGISTER_FOLDER = "inspections", "register"
+INSPECTIONS_FOLDER, HAZARDS_FOLDER, REGISTER_FOLDER = "inspections", "hazards", "register"
 CHECKPOINT_FOLDER = "checkpoint"
 CHECKPOINT_MANIFEST = "manifest.json"
 KEPT_FOLDER = "kept"
@@ -39,6 +39,7 @@ _OWN = (
     "renewals",
     "fixes",
     INSPECTIONS_FOLDER,
+    HAZARDS_FOLDER,
     REGISTER_FOLDER,
     CHECKPOINT_FOLDER,
     KEPT_FOLDER,

@@ -2,6 +2,7 @@ import json
 import shutil
 import zipfile
 from contextlib import nullcontext
+from contextlib import nullcontext
 from pathlib import Path
 
 import numpy as np
@@ -282,6 +283,17 @@ def test_a_kmz_is_read_unless_it_links_to_other_shapes(tmp_path):
     assert site.area(save("")).covers(shapely.Point(0, 0))
     with pytest.raises(UserError, match="links to shapes in another file"):
         site.read(save("<NetworkLink><Link><href>b.kml</href></Link></NetworkLink>"))
+
+
+@pytest.mark.parametrize(("href", "is_read"), [("layers/a.kml", True), ("../a.kml", False), ("layers/b.kml", False)])
+def test_a_kmz_may_link_only_to_its_own_files(tmp_path, href, is_read):
+    kml = '<kml xmlns="http://www.opengis.net/kml/2.2"><Document>{}</Document></kml>'
+    mark = "<Placemark><Point><coordinates>9,46</coordinates></Point></Placemark>"
+    with zipfile.ZipFile(path := tmp_path / "all.kmz", "w") as kmz:
+        kmz.writestr("doc.kml", kml.format(f"<NetworkLink><Link><href>{href}</href></Link></NetworkLink>{mark}"))
+        kmz.writestr("layers/a.kml", kml.format(mark))
+    with nullcontext() if is_read else pytest.raises(UserError, match="links to shapes in another file"):
+        assert read_avoided(path, "EPSG:32632", (499_000, 5_093_000, 501_000, 5_095_000)).features == 2
 
 
 GARMIN = '<gpx version="1.1" creator="test" xmlns:gpxx="http://www.garmin.com/xmlschemas/GpxExtensions/v3">{}</gpx>'

@@ -1,5 +1,6 @@
 """The vector files in a zip, a KMZ or a folder. GDAL passes over those in subfolders, and those that it cannot open."""
 
+import html
 import json
 import re
 import warnings
@@ -22,6 +23,7 @@ _SIDECARS = {".prj", ".qpj", ".cpg", ".sbn", ".sbx", ".qix", ".fix", ".ind", ".g
 _SIDECARS |= {".qml", ".qmd", ".qgs", ".qgz", ".sld", ".lyr", ".lyrx"}
 _DOCUMENTS = {"", ".txt", ".md", ".rtf", ".pdf", ".doc", ".docx", ".odt", ".htm", ".html", ".xml", ".json", ".ini"}
 _DOCUMENTS |= {".png", ".jpg", ".jpeg", ".gif", ".bmp", ".svg", ".heic", ".webp", ".xsl", ".css", ".js", ".dae"}
+_LINK, _HREF = re.compile(r"<NetworkLink\b.*?</NetworkLink>", re.DOTALL), re.compile(r"<href>\s*([^<\0]*?)\s*</href>")
 _SHAPES_IN_JSON = re.compile(r'"(features|geometry|geometries)"|"coordinates"\s*:\s*\[')
 
 
@@ -89,12 +91,23 @@ def _may_hold_shapes(path: Path) -> bool:
         return True
 
 
+def _drop_own_links(folder: Path) -> None:
+    """GDAL and Organic Maps write a KML file that links to the archive's others. Each of those is read anyway."""
+    files = {each for each in folder.rglob("*") if each.suffix.lower() == ".kml" and each.is_file()}
+    for path in files:
+        text = path.read_text("utf-8", "surrogateescape")
+        for link in _LINK.finditer(text):
+            if (href := _HREF.search(link[0])) and (path.parent / html.unescape(href[1])).resolve() in files:
+                path.write_text(text := text.replace(link[0], ""), "utf-8", "surrogateescape")
+
+
 @contextmanager
 def _unpacked(path: Path) -> Iterator[Path]:
     with TemporaryDirectory() as folder:
         try:
             with zipfile.ZipFile(path) as archive:
                 archive.extractall(folder)
+            _drop_own_links(Path(folder).resolve())
         except (zipfile.BadZipFile, OSError, RuntimeError) as error:
             raise UserError(f"{path}: cannot be unpacked ({error})") from error
         try:

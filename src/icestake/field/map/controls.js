@@ -124,6 +124,8 @@ function start(survey) {
   view = new MapView(survey);
   for (const kind of FIXED) $(`key-${kind}`).hidden = !survey.hazards.some((hazard) => hazard.kind === kind);
   $("key-vanished").hidden = !survey.vanishedCounts.some(Boolean);
+  $("key-hazard").hidden = !survey.sightings.flat().length;
+  $("key-gap").hidden = !survey.gapCounts.some(Boolean);
   $("key-inspected").hidden = !survey.inspections.flat().length;
   $("key-handheld").hidden = !survey.handheld;
   document.body.classList.toggle("handheld", Boolean(survey.handheld));

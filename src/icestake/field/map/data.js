@@ -58,6 +58,9 @@ class Survey {
     this.vanishedRings = ringsOf(columns, "vanished");
     const inspectedRings = ringsOf(columns, "inspected");
     this.inspections.flat().forEach((inspection, i) => (inspection.rings = inspectedRings(i)));
+    const seenRings = ringsOf(columns, "seen");
+    this.sightings.flat().forEach((sighting, i) => (sighting.rings = seenRings(i)));
+    this.gapRings = ringsOf(columns, "gap");
     const hazardRings = ringsOf(columns, "hazard");
     this.hazards.forEach((hazard, i) => (hazard.rings = hazardRings(i)));
   }

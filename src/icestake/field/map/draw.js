@@ -25,7 +25,7 @@ function freeSpace() {
   const [side, info, footer] = [$("side"), $("info"), $("time-bar")].map((card) => card.getBoundingClientRect());
   const bottom = footer.height ? footer.top : innerHeight;
   if (innerWidth > 700) return [side.right, 0, info.width ? info.left : innerWidth, bottom];
-  return [0, side.bottom, innerWidth, info.height ? info.top : bottom];
+  return [0, side.bottom, innerWidth, info.height ? $("scale").getBoundingClientRect().top : bottom];
 }
 
 function cornersAround({ x, y, a, b, theta }) {
@@ -38,7 +38,7 @@ class MapView {
   constructor(survey) {
     this.survey = survey;
     this.frame = survey.frames.length - 1;
-    this.selected = null; // {stake}, {crevasse}, {inspection} or {route}
+    this.selected = null; // {stake}, {crevasse}, {sighting}, {gap}, {inspection} or {route}
     const areas = survey.hazards.filter(({ kind }) => FIXED.includes(kind) || (survey.handheld && kind === "crevasse"));
     this.hazards = areas.map(({ kind, rings }) => ({ kind, path: pathOf(rings) }));
     this.outline = pathOf(survey.outline);
@@ -102,9 +102,22 @@ class MapView {
     if ($("show-stakes").checked) this.drawStakes();
     if ($("show-truth").checked) this.drawTruth();
     if ($("show-crevasses").checked) this.survey.crevassesAt(this.frame).forEach((line) => this.drawCrevasse(line));
+    this.survey.sightings[this.frame].forEach((sighting) => this.drawSighting(sighting));
     if (this.survey.handheld) this.drawHandheld(...this.survey.handheld);
     if (this.selected?.stake !== undefined) this.drawSelected(this.frame * this.survey.count + this.selected.stake);
     if (this.selected?.route && this.frame === this.survey.frames.length - 1) this.drawRoute(this.selected.route);
+  }
+
+  // No switch hides it, and its cross shows however small its ground is.
+  drawSighting({ rings, at: [x, y] }) {
+    const { pen, survey } = this;
+    const ground = pathOf(rings.map((ring) => ring.map(([x, y]) => [this.px(x), this.py(y)])));
+    [pen.fillStyle, pen.globalAlpha] = [survey.colours.hazard, 0.35];
+    pen.fill(ground, "evenodd");
+    [pen.strokeStyle, pen.lineWidth, pen.globalAlpha] = [survey.colours.hazard, 1.5, 1];
+    pen.stroke(ground);
+    const cross = new Path2D(`M${this.px(x) - 4} ${this.py(y) - 4}l8 8m0 -8l-8 8`);
+    for ([pen.strokeStyle, pen.lineWidth] of [["#fff", 6], [survey.colours.hazard, 3]]) pen.stroke(cross);
   }
 
   drawHandheld(x, y) {
@@ -128,12 +141,12 @@ class MapView {
   drawZones() {
     const { pen, survey, scale } = this;
     if (this.ground?.frame !== this.frame) {
-      const [path, vanished] = [survey.clearRings, survey.vanishedRings].map((rings) => pathOf(rings(this.frame)));
-      this.ground = { frame: this.frame, path, vanished };
+      const [path, vanished, gap] = [survey.clearRings, survey.vanishedRings, survey.gapRings].map((rings) => pathOf(rings(this.frame)));
+      this.ground = { frame: this.frame, path, vanished, gap };
     }
     pen.save();
     pen.transform(scale, 0, 0, -scale, this.px(0), this.py(0));
-    for (const { kind, path } of [{ kind: "vanished", path: this.ground.vanished }, ...this.hazards]) {
+    for (const { kind, path } of [...["gap", "vanished"].map((kind) => ({ kind, path: this.ground[kind] })), ...this.hazards]) {
       [pen.fillStyle, pen.globalAlpha] = [survey.colours[kind], FIXED.includes(kind) ? 1 : 0.25];
       pen.fill(path, "evenodd");
     }
@@ -255,10 +268,13 @@ class MapView {
     }
   }
 
-  // The stake, crevasse or inspected ground under a pixel, or null.
+  // The recorded hazard, stake, crevasse, inspected ground or possible gap under a pixel, or null.
   pick(px, py) {
     const { survey, scale } = this;
     const [x, y] = this.toWorld(px, py);
+    const sightings = survey.sightings[this.frame];
+    const crossed = sightings.find(({ at }) => Math.hypot(at[0] - x, at[1] - y) * scale < 10);
+    if (crossed) return { sighting: crossed.name };
     let [picked, nearest] = [null, Infinity];
     survey.eachLobe(this.frame, (row, lobeX, lobeY, k) => {
       const gap = Math.hypot(lobeX - x, lobeY - y);
@@ -271,9 +287,12 @@ class MapView {
     }
     const listed = $("show-crevasses").checked ? survey.crevassesAt(this.frame) : [];
     const barred = listed.find(({ strips, opened_by }) => !opened_by.length && strips.some((strip) => inside([strip], [x, y])));
+    const seen = sightings.find(({ rings }) => inside(rings, [x, y]));
+    picked ??= seen && { sighting: seen.name };
     picked ??= barred && { crevasse: barred.key };
     const inspected = $("show-zones").checked && survey.inspections[this.frame].find(({ rings }) => inside(rings, [x, y]));
-    return picked ?? (inspected ? { inspection: inspected.name } : null);
+    picked ??= inspected ? { inspection: inspected.name } : null;
+    return picked ?? ($("show-zones").checked && inside(survey.gapRings(this.frame), [x, y]) ? { gap: [x, y] } : null);
   }
 }
 

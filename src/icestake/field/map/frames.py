@@ -26,6 +26,8 @@ COLOURS = {
     "lost": "#b5afa5",
     "vanished": "#e0218a",
     "crevasse": "#d0182b",
+    "hazard": "#5b0f8a",
+    "gap": "#e8730c",
     "inspected": "#2b7a1f",
     "off_ice": "#d9d5cf",
     "steep": "#c9b08a",

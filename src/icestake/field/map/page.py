@@ -15,11 +15,12 @@ from typing import Any
 import numpy as np
 import shapely
 
+from icestake.field.briefing import possible_gaps
 from icestake.field.crevasses.inventory import Crevasse
 from icestake.field.export import crevasse_facts, unmeasured_text
 from icestake.field.gis.coordinates import to_degrees
 from icestake.field.gis.formats import replacing
-from icestake.field.ground import KINDS, Ground, Inspection
+from icestake.field.ground import KINDS, Ground, Hazard, Inspection
 from icestake.field.handheld_map import CAUTION, Stamp, Word
 from icestake.field.links.reading_age import NEAR, link_ages_s
 from icestake.field.map.frames import COLOURS, LARGEST_DRAWN_M, Frame, ground_bounds, view_bounds
@@ -48,12 +49,15 @@ def write_page(
         "showTruth": show_truth,
         "watch": _watch(every_s, (survey.runs[0] / "estimates").stat().st_mtime if has_no_news else None),
         "caution": frames[-1].moment.caution(frames[-1].crevasses),
+        "seenAt": {each.name: survey.when(each.t_s) for each in frames[-1].moment.seen},
         "silentWithin": survey.range_m / 2,
         "linksWithin": NEAR * survey.range_m,
         "frames": [_about_frame(frame) for frame in frames],
         "crevasses": _crevasses(frames, origin),
     }
     columns = _stake_columns(frames, origin, truth) | _lobe_columns(frames) | _link_columns(frames[-1].moment)
+    gaps = [shapely.MultiPolygon(possible_gaps(each.ground, survey.range_m)).simplify(1) for each in frames]
+    columns |= _ring_columns("gap", gaps, origin, _ZONE_STEP_M)
     view = view_bounds([frame.moment for frame in frames])
     _write(path, survey.name, [frame.ground for frame in frames], view, about, columns)
 
@@ -80,6 +84,7 @@ def write_ground_page(
     about |= {"caution": CAUTION, "wordsUntil": [time_text(word.until_s) for word in words]}
     about["watch"] = _watch(max(every_s, stamp.every_s), stamp.unix_s) if every_s and stamp else _watch(every_s)
     columns = _ring_columns("word", [word.area for word in words], origin, _FINE_STEP_M)
+    columns |= _ring_columns("gap", [None], origin, _ZONE_STEP_M)
     _write(path, name, [ground], ground_bounds(ground, at), about, columns | {"lobes": (np.empty(0), 1, 0)})
 
 
@@ -99,6 +104,8 @@ def _write(
     columns |= _ring_columns("hazard", [hazard.area for hazard in newest.hazards], origin, _FINE_STEP_M)
     vanished = [shapely.union_all([hazard.area for hazard in ground.of_kind("vanished")]) for ground in grounds]
     columns |= _ring_columns("vanished", vanished, origin, _ZONE_STEP_M)
+    seen = [each.area for ground in grounds for each in ground.of_kind("hazard")]
+    columns |= _ring_columns("seen", seen, origin, _ZONE_STEP_M)
     inspected = [each.area for ground in grounds for each in ground.found_sound]
     columns |= _ring_columns("inspected", inspected, origin, _FINE_STEP_M)
     columns |= _ring_columns("outline", [newest.outline], origin, _ZONE_STEP_M)
@@ -113,6 +120,7 @@ def _write(
         "longestStep": longest_step_m(),
         "hazards": [{"kind": kind, "what": KINDS[kind], "name": name} for kind, name, _ in newest.hazards],
         "inspections": [[_about_inspection(each, ground) for each in ground.inspected] for ground in grounds],
+        "sightings": [[_about_sighting(each, origin) for each in ground.of_kind("hazard")] for ground in grounds],
         "states": STATES,
         "colours": COLOURS,
         "largestDrawn": LARGEST_DRAWN_M,
@@ -218,7 +226,7 @@ def _about_frame(frame: Frame) -> dict[str, Any]:
     moment, ground, crevasses = frame
     return {
         "t": moment.t_s,
-        "time": time_text(moment.t_s),
+        "time": moment.survey.when(moment.t_s),
         "round": int(np.ceil(moment.t_s / moment.survey.round_s)),
         "carried": moment.t_s > moment.survey.latest_s,
         "usable": int(moment.usable.sum()),
@@ -230,16 +238,22 @@ def _about_frame(frame: Frame) -> dict[str, Any]:
     }
 
 
+def _about_sighting(hazard: Hazard, origin: np.ndarray) -> dict[str, Any]:
+    name, _, note = hazard.name.partition(": ")
+    return {"name": name, "note": note, "at": (hazard.area.representative_point().coords[0] - origin).tolist()}
+
+
 def _about_inspection(inspection: Inspection, ground: Ground) -> dict[str, Any]:
     times = {"at": time_text(inspection.t_s), "until": time_text(inspection.until_s)}
     return {"name": inspection.name, "note": inspection.note, "age": ground.t_s - inspection.t_s, **times}
 
 
+def _corners(shape: shapely.Geometry, origin: np.ndarray) -> list[list[float]]:
+    return (shapely.get_coordinates(shape) - origin).round(1).tolist()
+
+
 def _crevasses(frames: list[Frame], origin: np.ndarray) -> list[list[dict[str, Any]]]:
     survey = frames[0].moment.survey
-
-    def corners(shape: shapely.Geometry) -> list[list[float]]:
-        return (shapely.get_coordinates(shape) - origin).round(1).tolist()
 
     def about(crevasse: Crevasse, key: str, ground: Ground) -> dict[str, Any]:
         return crevasse_facts(crevasse, survey) | {
@@ -247,8 +261,10 @@ def _crevasses(frames: list[Frame], origin: np.ndarray) -> list[list[dict[str, A
             "unmeasured": unmeasured_text(crevasse.unmeasured_s),
             "key": key,
             "first_seen": survey.date(crevasse.first_seen_s) or time_text(crevasse.first_seen_s),
-            "line": corners(crevasse.line),
-            "strips": [corners(strip.exterior) for strip in polygons_of(crevasse.hazard) if crevasse.state != "closed"],
+            "line": _corners(crevasse.line, origin),
+            "strips": [
+                _corners(strip.exterior, origin) for strip in polygons_of(crevasse.hazard) if crevasse.state != "closed"
+            ],
         }
 
     keyed = zip(frames, _keys([frame.crevasses for frame in frames]), strict=True)

@@ -36,7 +36,8 @@ function showFrame({ survey, frame }) {
   survey.states.forEach((name, state) => ($(`count-${name}`).textContent = whole(counts[state])));
   $("count-gps").textContent = whole(survey.gps.length);
   $("count-crevasses").textContent = about.crevasseCount;
-  drawChart($("share"), survey.frames.map((each) => each.usable / (each.planted || 1)), 1, frame, survey.colours.usable);
+  const clear = survey.frames.map((each) => each.clearKm2);
+  drawChart($("share"), clear, Math.max(...clear) || 1, frame, survey.colours.usable);
 }
 
 function showScale({ scale }) {
@@ -51,7 +52,14 @@ function showSelected({ survey, frame, selected }) {
   $("route").ariaPressed = String(Boolean(selected?.route));
   if (!selected) return raiseControls();
   const [[kind, what]] = Object.entries(selected);
-  const describe = { stake: describeStake, crevasse: describeCrevasse, inspection: describeInspection, route: describeRoute };
+  const describe = {
+    stake: describeStake,
+    crevasse: describeCrevasse,
+    sighting: describeSighting,
+    gap: describeGap,
+    inspection: describeInspection,
+    route: describeRoute,
+  };
   const { title, facts, chart, values, band, colour, gpx } = describe[kind](survey, frame, what);
   const cell = (tag, text) => Object.assign(document.createElement(tag), { textContent: text });
   $("info-title").textContent = title;
@@ -67,6 +75,19 @@ function showSelected({ survey, frame, selected }) {
 // On a phone the card lies where the scale and the zoom buttons are, so they stand on top of it.
 function raiseControls() {
   document.body.style.setProperty("--card", `${$("info").offsetHeight}px`);
+}
+
+function describeSighting(survey, frame, name) {
+  const known = survey.sightings[frame].find((each) => each.name === name);
+  const title = "A hazard that a crew saw";
+  if (!known) return { title, facts: [["State", "not seen yet at this time"]] };
+  const seen = survey.seenAt ? [["Seen", survey.seenAt[name]]] : [];
+  return { title, facts: [["Note", known.note], ...seen, ["Now near", place(survey, ...known.at)], ["Id", name]] };
+}
+
+function describeGap(survey, frame, point) {
+  const state = inside(survey.gapRings(frame), point) ? "links have grown or torn here, and no width is measured" : "none here at this time";
+  return { title: "A possible gap", facts: [["State", state], ["At", place(survey, ...point)]] };
 }
 
 function describeInspection(survey, frame, name) {

@@ -36,6 +36,7 @@ _LABELS = {
     "vanished": "vanished, a hazard",
 }
 _HAZARD_FILLS = {"off_ice": COLOURS["off_ice"], "steep": COLOURS["steep"], "vanished": "#f6c6e0", "crevasse": "#f6cdd1"}
+_HAZARD_FILLS |= {"hazard": COLOURS["hazard"]}
 
 
 class _Scene(NamedTuple):
@@ -144,6 +145,8 @@ def _draw_ground(axes: Axes, ground: Ground) -> None:
     fill(ground.clear, fc=COLOURS["clear"], ec=COLOURS["border"], lw=0.5)
     for kind, colour in _HAZARD_FILLS.items():
         fill(shapely.union_all([hazard.area for hazard in ground.of_kind(kind)]), fc=colour, lw=0)
+    for hazard in ground.of_kind("hazard"):  # it may be smaller than a dot
+        axes.plot(*hazard.area.representative_point().coords[0], "X", ms=7, c=COLOURS["hazard"], mec="white", zorder=8)
     if ground.outline is not None:
         fill(ground.outline, fc="none", ec=COLOURS["outline"], lw=1.3)
     for inspection in ground.found_sound:
@@ -197,6 +200,8 @@ def _ground_legend(ground: Ground) -> list[Patch | Line2D]:
     ]
     for kind, edge in (("off_ice", COLOURS["outline"]), ("steep", "none")):
         handles += [Patch(fc=COLOURS[kind], ec=edge, label=each.name) for each in ground.of_kind(kind)]
+    if seen := ground.of_kind("hazard"):
+        handles.append(Patch(fc=COLOURS["hazard"], label=f"hazards that crews saw: {len(seen):,}"))
     if ground.inspected:
         until = time_text(min(each.until_s for each in ground.inspected))
         handles.append(

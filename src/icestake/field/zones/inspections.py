@@ -32,6 +32,13 @@ _ENTERED, _WITHDRAWN, _CENSUS = ".entered", ".withdrawn", ".census"
 log = logging.getLogger(__name__)
 
 
+def check_note(note: str) -> None:
+    if not note.strip():
+        raise UserError("--note is empty; say who looked, and what they found")
+    if not " ".join(note.split()).isprintable():
+        raise UserError("--note has characters that cannot be printed")
+
+
 def record_inspection(runs: Sequence[Path], t_s: float, until_s: float, note: str, area: shapely.Geometry) -> str:
     """Syncs it into every folder, and returns its name. The same again is the same file, unless that was withdrawn."""
     facts = {"t_s": t_s, "until_s": until_s, "note": note, "area": shapely.to_wkt(area, rounding_precision=-1)}

@@ -1,0 +1,59 @@
+"""What crews bring to the office by hand: taped ranges, and hazards from another folder."""
+
+import pytest
+import shapely
+
+from icestake.field.zones.hazard_files import read_hazards, record_hazard, withdraw_hazard
+from tests.office.desk import READINGS, START, Desk
+
+TABLE = "t_s,a,b,range_m\n3600,s0,s1,45.25\n2026-07-03T04:00+02:00,s1,s0,47.5\n"
+TAPED = [(3600.0, 45.25, 1), (7200.0, 47.5, 1)]
+
+
+@pytest.fixture
+def desk(tmp_path):
+    return Desk(tmp_path, start=START)
+
+
+def test_a_table_of_taped_ranges_is_taken_once_however_it_is_saved(desk):
+    (desk.root / "tape.csv").write_text(TABLE)
+    (desk.root / "again.csv").write_text("Taped by AB\nB;A;Range_m;t_s;note\ns0;s1;47,5;7200;\ns0;s1;45,25;3600;wet\n")
+    for name in ("tape.csv", "again.csv", "tape.csv"):
+        assert desk.take(name).exit_code == 0 and desk.held() == TAPED
+    assert [row["range_m"] for row in desk.rows()["acks"]] == [45.25, 47.5]
+
+
+@pytest.mark.parametrize(
+    ("row", "cause"),
+    [
+        ("60,s0,S1,45", "line 4: stake 'S1' is not"),
+        ("60,s0,s1,4525", "line 4: range_m is 4525"),
+        ("60,s0,s1,45 m", "line 4: range_m is '45 m'"),
+        ("-60,s0,s1,45", "line 4: t_s is before"),
+    ],
+)
+def test_a_table_with_a_slip_is_named_by_its_line_and_none_of_it_is_taken(desk, row, cause):
+    (desk.root / "tape.csv").write_text(TABLE + row)
+    result = desk.take("tape.csv")
+    assert result.exit_code == 1 and cause in result.output and not desk.held()
+
+
+def test_a_table_that_is_only_found_in_a_folder_is_named_and_left(desk):
+    desk.listing("stick/list.csv", READINGS[:1])
+    (desk.root / "stick" / "tape.csv").write_text(TABLE)
+    result = desk.take("stick")
+    assert result.exit_code == 1 and "give it as a source by itself" in result.output and len(desk.held()) == 1
+
+
+def test_an_office_takes_another_s_hazards_and_withdrawals_and_its_damage(desk):
+    desk.listing("list.csv", READINGS)
+    desk.take("list.csv", out="laptop")
+    laptop, office = desk.root / "laptop", desk.root / "office"
+    kept, gone, spoilt = (record_hazard([laptop], t_s, "a hole", shapely.box(0, 0, 1, 1)) for t_s in (1, 2, 3))
+    withdraw_hazard([laptop], gone)
+    for path in laptop.glob(f"*/{spoilt}.*"):
+        path.write_text("")
+    result = desk.take("laptop")
+    standing, withdrawn, damaged = read_hazards([office])
+    assert result.exit_code == 1 and spoilt in result.output
+    assert ([each.name for each in (*standing, *withdrawn)], list(damaged)) == ([kept, gone], [spoilt])
