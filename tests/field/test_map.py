@@ -498,6 +498,7 @@ def test_the_page_shows_a_recorded_hazard_and_a_possible_gap_and_routes_round_th
     assert "a hazard that a crew saw" in page.text("legend") and "a possible gap" in page.text("legend")
     page.click(*pixel(page, ORIGIN + XY[[75, 76, 84, 85]].mean(axis=0)))
     assert page.text("info-title") == "A possible gap"
+    page.run("$('zoom-fit').click()")
     page.click(*pixel(page, hole))
     assert NOTE in page.text("info-facts") and "12 h 00 min" in page.text("info-facts")
     slide_to(page, 2)
