@@ -2,7 +2,6 @@ import json
 import shutil
 import zipfile
 from contextlib import nullcontext
-from contextlib import nullcontext
 from pathlib import Path
 
 import numpy as np
