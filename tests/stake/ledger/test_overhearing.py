@@ -17,7 +17,7 @@ from icestake.stake.ledger.records import Cargo, Reply
 from icestake.stake.ports import Reading, address
 from icestake.storage.memory import MemoryDisk
 from tests.stake import net as bench
-from tests.stake.ledger.net import ROUND_S, Net
+from tests.stake.ledger.net import ROUND_S, Net, grid
 from tests.stake.ledger.test_ledger import TRIANGLE, submit, with_history
 from tests.stake.ledger.test_refusals import outcome
 from tests.stake.ledger.test_season import collect
@@ -204,3 +204,26 @@ def test_readings_lists_what_a_death_and_a_wipe_left_and_exits_with_1_if_any_is_
     rows = [(row["stake"], row["reading"]) for row in csv.DictReader(out.read_text().splitlines())]
     missing = set(record.table("acks")["reading"].to_pylist()) - {reading for _, reading in rows}
     assert result.exit_code == bool(missing) == (wiped.stop is None) and len(rows) == len(set(rows))
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_stakes_readings_outlast_the_loss_of_its_disk_and_all_its_neighbours_at_once(seed):
+    """So no refill can be too late for them. It is the asker of all, and only its neighbours hear the offers."""
+    net = Net(grid(5), seed)
+    hub = net.nodes[12]
+    net.run(12)
+    for peer in hub.neighbours * 3:
+        hub.ledger.measured(peer.address, net.t_s, 45.0)
+        net.run(2)
+    net.run(30)
+    beyond = [node for node in net.nodes if node is not hub and node not in hub.neighbours]
+    assert len(acknowledged(net)) == 3 * len(hub.neighbours)
+    assert acknowledged(net) <= {reading for node in beyond for reading in node.disk}
+
+
+def test_in_a_single_file_each_reading_is_kept_two_stakes_beyond_either_end():
+    net = Net([(each, each + 1) for each in range(7)], loss=0.0)
+    net.run(12)
+    net.nodes[3].ledger.measured(net.nodes[4].address, net.t_s, 45.0)
+    net.run(20)
+    assert [len(list(node.disk)) for node in net.nodes] == [0, 1, 1, 1, 1, 1, 1, 0]

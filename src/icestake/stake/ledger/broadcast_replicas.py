@@ -99,6 +99,10 @@ class Spares:
         for reading in new:
             self._said.set(reading, True)
 
+    def retell(self, readings: list[Reading], relays: int, now_s: float) -> None:
+        """Takes new readings of the stake's own links."""
+        self._add(readings, relays, SAYINGS - 1 + relays, now_s, is_local=True)
+
     def keep(self, readings: list[Reading]) -> None:
         """Takes copies for which the stake's own limit has no room."""
         self._store(readings)
@@ -111,6 +115,8 @@ class Spares:
             ends = _ends(readings[0])
             if (unsaid := self._unsaid.get((ends, is_local))) and relays <= unsaid.relays:
                 self._count((ends, is_local), readings)
+            if is_local and self._own in ends:  # its own log has them, or is being refilled
+                continue
             if is_local:
                 overheard += readings
                 self._plan(readings if relays else (), 0, 1, now_s, is_local=True)
@@ -223,6 +229,9 @@ class Spares:
         """Where few can pass them on, as in a single file, they are said until one has surely heard them."""
         if (onward := len(self._senders.lives) - 1) > 0 and (relays or not is_local):
             times = max(times, math.ceil(self._means.tries / onward))
+        self._add(readings, relays, times, from_s, is_local)
+
+    def _add(self, readings: Iterable[Reading], relays: int, times: int, from_s: float, is_local: bool) -> None:
         if ordered := sorted(readings, key=log_order, reverse=True):
             for reading in ordered:
                 unsaid = self._unsaid.setdefault((_ends(reading), is_local), _Unsaid(relays, {}))

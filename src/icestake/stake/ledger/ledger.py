@@ -19,7 +19,7 @@ from icestake.stake.ledger.capacity import LEAST_ROOM, Means
 from icestake.stake.ledger.cursor import hash_of
 from icestake.stake.ledger.disk import DERIVED_ID, Disk, DiskDamagedError, DiskError, Entry, each_once, peer_of
 from icestake.stake.ledger.exchange import Exchange, Synced
-from icestake.stake.ledger.overhearing import Overhearer
+from icestake.stake.ledger.overhearing import Overhearer, Retelling
 from icestake.stake.ledger.pending import NOTHING, OWN_FRAME, RIDE_ALONG, Link
 from icestake.stake.ledger.replicas import MISSING_ROUNDS, Copies
 from icestake.stake.ledger.senders import MAX_SENDERS, News, RollCall, Rota, Senders
@@ -57,6 +57,7 @@ class Ledger:
         self.copies = Copies(own_address, self.senders, self.load, means, round_s, now_s)
         self.admission = Admission(self.load, self.senders, means, round_s)
         self.overhearer = Overhearer(own_address)
+        self._retelling = Retelling(own_address, round_s, now_s)
         self._roll_call = RollCall(self.senders, round_s, means.is_slow, means.is_cramped)
         self._rota = Rota(own_address, self.senders, round_s, now_s)
         self._own, self._tag = own_address, wire.tag(own_address)
@@ -206,6 +207,9 @@ class Ledger:
             self.usual.clear()  # so that each sender is noted as heard now and then
             self._attempt(self._copy)
             self._has_met = True
+        if now_s >= self._retelling.due_s(self.admission.is_busy) and not self.backlog:
+            readings, relays = self._retelling.release(self.load.census)
+            self._attempt(lambda exchange: exchange.spares.retell(readings, relays, now_s))
         if self._has_met:
             self._has_met = False
             self.overhearer.choose(self.senders.heard_s, now_s - MISSING_ROUNDS * self._round_s)
@@ -359,6 +363,7 @@ class Ledger:
         is_busy = is_busy or any(link.tries <= self.means.tries for link in self._links.values())
         if exchange and not is_busy and exchange.outbox.urgency(now_s) == NOTHING:
             quiet_s = min(exchange.outbox.quiet_until_s, exchange.spares.due_s, self._rota.due_s)
+            quiet_s = min(quiet_s, self._retelling.due_s(self.admission.is_busy))
             self.idle_until_s = min(quiet_s, self.copies.due_s, self._roll_call.due_s, load.rises_s)
 
     def _between_wakes(self, act: Callable[[Exchange], bool]) -> bool:
@@ -493,6 +498,7 @@ class Ledger:
         if is_write and (state := self.load.delivery.state()) != self._saved_delivery:
             exchange.slots[delivery.SLOT] = self._saved_delivery = state
         fresh, acks, notes = exchange.commit(self._now_s, self.evidence_s)
+        self._retelling.take(fresh, self._now_s)
         self._result.fresh.extend(reading for reading in fresh if reading.last_s >= self._fresh_from_s)
         if self._failing and is_write:
             self._failing = False
