@@ -145,7 +145,7 @@ def _meets(path: Path, count: Count) -> bool:
     if not count.rows:
         return True
     with parquet.reading(path) as file:
-        times = file.metadata.row_group(0).column(file.schema.names.index("t_s")).statistics
+        times = file.metadata.row_group(0).column(file.schema_arrow.names.index("t_s")).statistics
         if file.num_row_groups == 1 and times and times.has_min_max and times.max <= count.until_s:
             return file.metadata.num_rows >= count.rows
         return count.is_met_by(file.read(["t_s"], use_threads=False))

@@ -316,7 +316,7 @@ def _list_chunks(source: _Part | pa.Table) -> Iterator[_Chunk]:
                 span = first.statistics.min, first.statistics.max
             else:
                 span = _span(file.read_row_group(group, columns=["t_s"]))
-            yield _Chunk(*span, about.num_rows, source, group, "next_s" in file.schema.names)
+            yield _Chunk(*span, about.num_rows, source, group, "next_s" in file.schema_arrow.names)
 
 
 def _load(table: str, chunk: _Chunk, columns: list[str] | None = None) -> pa.Table:
