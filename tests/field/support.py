@@ -12,7 +12,18 @@ from icestake.world.tables import Stakes
 HOUR_S = 3600.0
 
 
-def write(folder, track, hours, every_h=2.0, runs=lambda hour: True, waypoints=None, seed=1, planted_s=0, **settings):
+def write(
+    folder,
+    track,
+    hours,
+    every_h=2.0,
+    runs=lambda hour: True,
+    waypoints=None,
+    seed=1,
+    planted_s=0,
+    means=None,
+    **settings,
+):
     """`track(hour)` is where the stakes are, and `runs(hour)` which of them publish and range, every `every_h`."""
     rng, xy = np.random.default_rng(seed), track(0)
     times_s, zeros = np.arange(every_h / 2, hours, every_h) * HOUR_S, np.zeros(len(xy))
@@ -29,7 +40,7 @@ def write(folder, track, hours, every_h=2.0, runs=lambda hour: True, waypoints=N
         ids, *(xy if waypoints is None else waypoints).T, zeros, gps, zeros, zeros, zeros + planted_s, [()] * len(xy)
     )
     survey = Survey(stakes, {"duration_s": hours * HOUR_S, "round_s": every_h * HOUR_S, **settings})
-    return staged.write_run(folder, survey, published, links)
+    return staged.write_run(folder, survey, published, means(links) if means else links)
 
 
 def clear_m(ground, line):

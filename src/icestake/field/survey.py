@@ -42,6 +42,7 @@ from icestake.field.zones.broken_links import (
     parted_links,
     torn_links,
 )
+from icestake.field.zones.enclosed import enclosed_ground
 from icestake.field.zones.hazard_files import read_hazards
 from icestake.field.zones.inspections import in_force, read_inspections, ridden_on
 from icestake.field.zones.riding import Rides
@@ -498,7 +499,12 @@ class Moment:
         past[t_s] = self.places
         visits = [each.t_s for each in in_force(survey.inspections, t_s)], self._was_gone
         since_s = vanished_since_s(self.stakes, self.vanished, survey.links, self._alarms, t_s, survey.round_s, *visits)
-        hazards = vanished_hazards(self.stakes, self.vanished, survey.links, t_s, survey.sheet, past, self._held)
+        gone, xy = self.stakes.take(self.vanished), np.full(self.places.shape, np.nan)
+        xy[self.stakes.stake[self.usable]] = self.places[self.stakes.stake[self.usable]]
+        xy[self.stakes.stake[[*self._held]]] = shapely.get_coordinates(shapely.centroid([*self._held.values()]))
+        enclosed = enclosed_ground(gone, np.array([*since_s.values()]), survey.ranging, self._trail, xy)
+        known = survey.sheet, past, self._held, enclosed
+        hazards = vanished_hazards(self.stakes, self.vanished, survey.links, t_s, *known)
         return {each.name: Bar(each.area, since_s[each.name]) for each in hazards}
 
     @cached_property

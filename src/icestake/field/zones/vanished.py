@@ -9,6 +9,7 @@ from icestake.field.crevasses.drift import ridden
 from icestake.field.ground import Hazard
 from icestake.field.links.histories import Histories
 from icestake.field.places import PAD_M, REGION_SCALE, TIGHT_M, likely_places, longest_axis_m
+from icestake.field.shapes import polygons_of
 from icestake.field.zones.trail import Trail
 from icestake.record.alarms import Standing
 from icestake.record.estimates import Estimates
@@ -23,6 +24,7 @@ _STORM_NEIGHBOURS = 3
 _FRINGE_HOPS = 2
 _FAR_OFF = 2.0  # in radio ranges
 _RADIUS = 0.4  # in radio ranges, like the strip beside a crevasse
+_RIM_M = 6.0  # round the place of one that no gap took: the hole or snow bridge that did may be so much wider
 
 
 def find_vanished(
@@ -138,11 +140,13 @@ def vanished_hazards(
     sheet: DataSheet,
     past: Mapping[float, np.ndarray] | None = None,
     held: Mapping[int, shapely.Geometry] | None = None,
+    enclosed: Mapping[int, shapely.Geometry] | None = None,
 ) -> list[Hazard]:
     """The ground around wherever each may be. One that has no place at all gives none.
 
     Its last ranges mislead once its neighbours are replanted, so its last place also rides on with the ice. `past` has
     every stake's place at rising times, up to `t_s`. `held` has places that are known without those ranges.
+    Of the ground that is `enclosed` round a stake, only its place is barred.
     """
     places = dict(held or {})
     places |= likely_places(stakes, np.setdiff1d(np.flatnonzero(vanished), [*places]), links, t_s, sheet)
@@ -154,11 +158,14 @@ def vanished_hazards(
         now = ridden(then, velocity * DAY_S, t_s - own.age_s, past or {t_s: np.empty((0, 2))})
         for row, disc in zip(rows.tolist(), shapely.buffer(shapely.points(now), PAD_M, quad_segs=2), strict=True):
             places[row] = disc.union(places[row])
-    radius_m = _RADIUS * sheet.radio.range_m
-    return [
-        Hazard("vanished", stakes.names[stakes.stake[row]], place.buffer(radius_m, quad_segs=3))
-        for row, place in sorted(places.items())
-    ]
+    hazards = []
+    for row, place in sorted(places.items()):
+        stake, area = stakes.stake[row], place.buffer(_RADIUS * sheet.radio.range_m, quad_segs=3)
+        if enclosed and stake in enclosed:
+            left, hole = polygons_of(area.difference(enclosed[stake])), place.buffer(_RIM_M, quad_segs=3)
+            area = shapely.union_all([hole, *left[shapely.intersects(left, hole)]])
+        hazards.append(Hazard("vanished", stakes.names[stake], area))
+    return hazards
 
 
 def held_places(stakes: Estimates, vanished: np.ndarray, trail: Trail) -> dict[int, shapely.Geometry]:
@@ -179,9 +186,9 @@ def _last_reach_m(stakes: Estimates) -> np.ndarray:
 
 
 def _has_widened(stakes: Estimates) -> np.ndarray:
-    """Whether each had a place at its last evidence, and has none now."""
+    """Whether each had a place at its last evidence, and has since outgrown the pad round a place."""
     is_known = stakes.age_s < UNKNOWN_DOWNTIME_S  # a stake that has restarted may not know its age
-    return is_known & (_last_reach_m(stakes) <= TIGHT_M) & (longest_axis_m(stakes) > TIGHT_M)
+    return is_known & (_last_reach_m(stakes) <= TIGHT_M) & (longest_axis_m(stakes) > PAD_M)
 
 
 def _pace(log: FieldReadings, t_s: float, stakes: int) -> tuple[np.ndarray, float]:
