@@ -51,6 +51,7 @@ Area: TypeAlias = Location | shapely.Geometry | tuple[float, float]
 _WIDEST_M = 1000.0
 _CHECKER_BYTES = 1.4e9  # of memory, for each process that reads a long record
 _MAPPED_READING_BYTES = 100
+_TRIAL_WORKERS = 4
 _VELOCITY_DAYS = {"m/yr": 365.25, "m/day": 1.0, None: None}
 
 
@@ -89,24 +90,45 @@ def plan(
     ice: str | Sequence[str] = (),
     avoid: Location | Sequence[Location] = (),
     seed: int = 1,
+    within: Location | None = None,
+    width_m: float | None = None,
+    days: float | None = None,
+    round_s: float | None = None,
+    battery_wh: float | None = None,
 ) -> "Plan":
-    """Lays a survey on a glacier, as `icestake plan` does. The plan's `write(folder)` saves its scenario."""
-    from icestake.field.plan import plan_survey, read_outline  # loads the readers of rasters
+    """Lays a survey on a glacier, as `icestake plan` does. The plan's `write(folder)` saves its scenario.
+
+    With `days`, it simulates a sample of the stakes for the plan's `endurance`, which takes about a minute.
+    """
+    from icestake.field.plan import endurance, plan_survey, read_outline, read_part, season_of  # loads rasterio
 
     if velocity_unit not in _VELOCITY_DAYS:
         raise UserError(f"velocity_unit must be 'm/yr' or 'm/day', not {velocity_unit!r}")
     _check_slope(max_slope_deg)
+    season = season_of(days, round_s, battery_wh)
+    if width_m is not None and within is None:
+        raise UserError("a width needs the line of its corridor; give that with --within")
     glacier = read_outline(Path(outline), crs, [ice] if isinstance(ice, str) else ice)
     for path in _paths(avoid):
         area = read_avoided(path, glacier.crs.to_string(), glacier.ice.bounds).hazard.area
         glacier = replace(glacier, ice=glacier.ice.difference(area.buffer(MARGIN_M)))
         if glacier.ice.is_empty:
             raise UserError(f"{path} leaves none of the ice to plant")
-    heights, days = Path(elevation) if elevation else None, _VELOCITY_DAYS[velocity_unit]
+    heights, unit_days = Path(elevation) if elevation else None, _VELOCITY_DAYS[velocity_unit]
     limits = range_m, max_slope_deg, gateways, max_speed_m_per_day
-    made = plan_survey(glacier, stakes, gps, seed, heights, _paths(velocity), days, *limits)
-    inputs = [path.absolute() for given in (outline, elevation or (), velocity, avoid) for path in _paths(given)]
-    return replace(made, inputs=inputs)
+    part = read_part(Path(within), glacier, width_m) if within else None
+    made = plan_survey(
+        glacier, stakes, gps, seed, heights, _paths(velocity), unit_days, *limits, part=part, season=season
+    )
+    files = outline, elevation or (), velocity, avoid, within or ()
+    made = replace(made, inputs=[path.absolute() for given in files for path in _paths(given)])
+    return replace(made, endurance=endurance(made.survey, _try_out)) if season else made
+
+
+def _try_out(scenario: Scenario, out: Path) -> None:
+    from icestake.engines.sim import run_sim
+
+    run_sim(scenario, out, min(cores(), _TRIAL_WORKERS))
 
 
 def simulate(scenario: Scenario | Location, out: Location, *, workers: int | None = None, resume: bool = False) -> Path:

@@ -57,6 +57,15 @@ _FILE = click.Path(dir_okay=False, path_type=Path)
     type=click.Path(exists=True, path_type=Path),
     help="No-go areas, in a file as for `route`. Stakes and routes keep off them. May be repeated.",
 )
+@click.option(
+    "--within",
+    type=click.Path(exists=True, path_type=Path),
+    help="Plant only the ice in this file's polygons, or along its lines, such as a GPX track.",
+)
+@click.option("--width", "width_m", type=float, help="Metres across a corridor along a line.  [default: 300]")
+@click.option("--days", type=float, help="Plan for so long on batteries, and say whether they will last.")
+@click.option("--battery-wh", type=float, help="Each stake's battery, with --days.  [default: 80]")
+@click.option("--round-s", type=float, help="Seconds in a round, with --days.  [default: 60]")
 @click.option("--crs", help="The CRS of the outline and of CSV tables.  [default: the one that the outline states]")
 @click.option(
     "--ice",
@@ -74,14 +83,16 @@ def command(
     OUTLINE is a GeoJSON, GeoPackage, Shapefile or KML file of polygons, in any CRS.
     """
     from icestake import api
-    from icestake.field.plan.battery import battery_text
     from icestake.field.plan.folder import FILES, refuse_to_replace
     from icestake.field.plan.picture import draw
 
     if len(elevations) > 1:
         raise UserError("--elevation takes one file; join tiles first, as with gdalwarp east.tif west.tif whole.tif")
     elevation = elevations[0] if elevations else None
-    refuse_to_replace(out, filter(None, (outline, elevation, *velocity, *options["avoid"])), overwrite)
+    inputs = outline, elevation, *velocity, *options["avoid"], options["within"]
+    refuse_to_replace(out, filter(None, inputs), overwrite)
+    if options["days"]:
+        click.echo("Planning, and trying a sample of the stakes on batteries. That takes about a minute.", err=True)
     plan = api.plan(outline, elevation=elevation, velocity=velocity, **options)
     try:
         scenario = plan.write(out, overwrite)
@@ -92,7 +103,7 @@ def command(
     click.echo(plan.margins_text())
     click.echo(plan.forecast_text())
     click.echo(plan.crevasse_text())
-    click.echo(battery_text())
+    click.echo(plan.endurance.text() if plan.endurance else "Give --days to learn whether the batteries will last.")
     for warning in plan.warnings:
         click.echo(f"Warning: {warning}")
     click.echo(f"Wrote {', '.join(FILES if elevation else FILES[:-1])} in {out}. To try it:")

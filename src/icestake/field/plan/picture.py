@@ -1,5 +1,6 @@
-"""A picture of a plan: the outline, the GPS stakes and the stakes at risk."""
+"""A picture of a plan: the outline, the GPS stakes, the gateways and the stakes at risk."""
 
+import math
 from pathlib import Path
 
 import numpy as np
@@ -11,6 +12,7 @@ from shapely.plotting import patch_from_polygon
 from icestake.field.plan.planner import Plan
 from icestake.field.shapes import polygons_of
 
+_AROUND = 0.3  # of a part's size: how much of the glacier round it is shown
 _RISKS = {
     "weak": ("weakly tied", "#e69f00"),
     "ambiguous": ("mirror-ambiguous", "#cc3399"),
@@ -46,6 +48,12 @@ def draw(plan: Plan, path: Path) -> None:
     axes.scatter(
         stakes.x[stakes.gps], stakes.y[stakes.gps], s=40, color="black", marker="^", label=f"GPS ({stakes.gps.sum():,})"
     )
+    if stakes.gateway is not None:
+        (x, y), label = stakes.xy[stakes.gateway].T, f"gateways ({stakes.gateway.sum():,})"
+        axes.scatter(x, y, s=110, fc="none", ec="#007a3d", lw=2, marker="s", label=label)
+    if plan.part:
+        west, south, east, north = plan.part.buffer(_AROUND * math.sqrt(plan.part.envelope.area)).bounds
+        axes.set(xlim=(west, east), ylim=(south, north))
     axes.set(aspect="equal", xlabel="x (m)", ylabel="y (m)")
     axes.set_title(plan.outline.crs.name, parse_math=False)
     axes.ticklabel_format(style="plain", useOffset=False)

@@ -15,12 +15,14 @@ import shapely
 from icestake.errors import UserError
 from icestake.field.crevasses.detect import MIN_RATE_M_PER_DAY
 from icestake.field.plan import advice, forecast, surface
+from icestake.field.plan.battery import Endurance
 from icestake.field.plan.folder import NO_SPEED, holds_a_plan, refuse_to_replace
 from icestake.field.plan.gateways import gateway_warnings, place_gateways
 from icestake.field.plan.joints import links_of, refuse_weak_joints, strengthened
 from icestake.field.plan.margins import Margins, Outcome, margins
 from icestake.field.plan.outline import Outline
 from icestake.field.plan.receivers import least_variance
+from icestake.field.plan.season import Season
 from icestake.field.plan.terrain import Terrain, terrain_of, write_terrain
 from icestake.field.shapes import polygons_of
 from icestake.record.central import Central, central_bound
@@ -58,6 +60,8 @@ class Plan:
     margins: Margins
     is_speed_known: bool = True  # or its speed bound holds only for the still ice of a simulation
     inputs: Sequence[Path] = ()  # the files that it was made from
+    part: shapely.Geometry | None = None  # of the outline, if only that is planted
+    endurance: Endurance | None = None  # if it is for a number of days
 
     @cached_property
     def steep(self) -> shapely.Geometry:
@@ -65,7 +69,7 @@ class Plan:
 
     @cached_property
     def planted(self) -> shapely.Geometry:
-        return _gentle_ice(self.outline.ice, self.steep, self.central.network.radio_range_m)
+        return _gentle_ice(self.part or self.outline.ice, self.steep, self.central.network.radio_range_m)
 
     @property
     def usable_share(self) -> float:
@@ -139,7 +143,8 @@ class Plan:
         if stakes.gateway is not None:
             lines.append(f"gateways: {', '.join(compress(stakes.ids, stakes.gateway))}")
         if self.terrain.elevation:
-            share = self.terrain.surely_steep(self.max_slope_deg).area / self.outline.ice.area
+            ice = self.part or self.outline.ice
+            share = (self.terrain.surely_steep(self.max_slope_deg) & ice).area / ice.area
             lines.append(
                 f"routes will keep off the {share:.0%} of the ice that is steeper than {self.max_slope_deg:g}°"
             )
@@ -172,11 +177,14 @@ def plan_survey(
     max_slope_deg: float = GroundFiles().max_slope_deg,
     gateways: int = 0,
     max_speed_m_per_day: float | None = None,
+    part: shapely.Geometry | None = None,
+    season: Season | None = None,
 ) -> Plan:
-    """Lay `count` stakes on a triangular grid, off ice that is steep or has no elevations.
+    """Lay `count` stakes on a triangular grid, on the whole outline or a `part`, off ice that is steep or unmeasured.
 
     Velocities with no stated unit are in metres per `velocity_days`.
     """
+    whole, outline = outline, replace(outline, ice=part or outline.ice)
     _check_size(outline, count, gps, range_m)
     tied_to_gps(outline.crs, outline.crs, outline.ice.bounds, "the outline")
     if not 0 <= gateways <= min(count, MAX_GATEWAYS):
@@ -186,12 +194,12 @@ def plan_survey(
     rng, gentle = np.random.default_rng(seed % 2**64), outline.ice
     xy = sites.fill(outline.ice, count, rng, JITTER, triangular=True).round(3)
     z, flow, warnings = _ground(outline, xy, elevation, velocity, velocity_days)
-    terrain = terrain_of(outline, elevation, xy.copy)
+    terrain = terrain_of(whole, elevation, xy.copy)
     if shapely.intersects_xy(steep := terrain.steep(max_slope_deg), *xy.T).any():
         _check_size(replace(outline, ice=(gentle := _gentle_ice(outline.ice, steep, range_m))), count, gps, range_m)
         xy = sites.fill(gentle, count, rng, JITTER, triangular=True).round(3)
         z, flow, warnings = _ground(outline, xy, elevation, velocity, velocity_days)
-        terrain = terrain_of(outline, elevation, xy.copy)
+        terrain = terrain_of(whole, elevation, xy.copy)
     sure_m = range_m * (1 - 2 * TRUE_TO_SCALE)  # at any scale of the map
     stakes, links = _stakes_at(xy, z, flow, gps, sure_m, rng)
     for _ in range(MENDINGS):
@@ -219,6 +227,9 @@ def plan_survey(
         "gps": REALISTIC["gps"],
         "terrain": {"max_speed_m_per_day": float(bound), "altimeter": "live"} | REALISTIC["terrain"],
     }
+    if season:
+        settings |= season.settings
+        warnings += season.warnings(stakes, whole.ice.difference(terrain.steep(max_slope_deg)))
     stakes = with_group(stakes, LONE_GROUP, is_lone(xy, range_m))
     central = central_of(Survey(stakes, settings))
     risks = advice.risks(central)
@@ -229,9 +240,9 @@ def plan_survey(
     except UserError as error:
         raise UserError(next(iter(advice.spacing(stakes, central)), str(error))) from error
     warnings += advice.warnings(stakes, central, risks)
-    warnings += terrain.warnings()
-    made = outline, Survey(stakes, settings), central, warnings, terrain, max_slope_deg, margins(central, rng)
-    return Plan(*made, is_speed_known=bool(velocity) or max_speed_m_per_day is not None)
+    warnings += terrain._replace(ice=outline.ice).warnings()
+    made = whole, Survey(stakes, settings), central, warnings, terrain, max_slope_deg, margins(central, rng)
+    return Plan(*made, is_speed_known=bool(velocity) or max_speed_m_per_day is not None, part=part)
 
 
 def _speed_bound(fastest_m_per_day: float, stated_m_per_day: float | None) -> float:
@@ -285,8 +296,8 @@ def _gentle_ice(ice: shapely.Geometry, steep: shapely.Geometry, range_m: float) 
     gentle &= shapely.union_all(kept)
     if gentle.area < LEAST_GENTLE_SHARE * ice.area:
         raise UserError(
-            f"{steep.area / ice.area:.0%} of the ice is over the slope limit or has no elevations, and no stake is "
-            "put there; check the elevations' unit and extent, or raise --max-slope"
+            f"{(steep & ice).area / ice.area:.0%} of the ice is over the slope limit or has no elevations, and no "
+            "stake is put there; check the elevations' unit and extent, or raise --max-slope"
         )
     return gentle
 
