@@ -19,6 +19,11 @@ I first meant to read the file as `--avoid` does. But that reader fills any line
 The trial is of the 48 stakes on the fastest ice, and a margin of 15% is added. I chose that margin before the runs below, and did not change it.
 These are watt hours in two calm days, for plans of 130 stakes that were then run whole:
 
-VALIDATION
+| ice | median stake: forecast; drawn | busiest stake | busiest GPS stake | gateway |
+| --- | --- | --- | --- | --- |
+| 0.3 m a day | 1.55; 1.41 | 1.82; 1.70 | 2.11; 1.85 | 1.73; **1.85** |
+| 2 m a day | 1.44; 1.34 | 1.64; 1.52 | 1.94; 1.79 | none |
+
+The forecast was 7 to 14% high, but for the gateway. In the whole plan that stake also had a receiver, and in the sample it had none. So a gateway gets no line of its own, and counts with the GPS stakes.
 
 A test holds the forecast between one and 1.33 times what a whole run draws. No forecast has been compared with a whole season, or with a gateway that serves hundreds of stakes.

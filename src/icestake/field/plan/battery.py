@@ -51,9 +51,7 @@ def endurance(survey: Survey, simulate: Callable[[Scenario, Path], object]) -> E
     gps, gateway = sample.stakes.gps, sample.stakes.gateway
     plain = ~gps if gateway is None else ~gps & ~gateway
     needed = {"the median stake": np.median(wh[plain]), "the busiest stake": wh[plain].max()} if plain.any() else {}
-    needed["the busiest GPS stake"] = wh[gps].max()
-    if gateway is not None:
-        needed["a gateway"] = wh[gateway].max()
+    needed["GPS stakes and gateways"] = wh[~plain].max()
     days, battery_wh = survey.settings["duration_s"] / DAY_S, survey.settings["power"]["battery_wh"]
     return Endurance(days, battery_wh, {kind: float(each) for kind, each in needed.items()})
 
