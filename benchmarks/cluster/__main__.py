@@ -15,6 +15,7 @@ def main() -> int:
     parser.add_argument("--hosts", type=int, default=50)
     parser.add_argument("--seeds", default="1", metavar="FIRST[-LAST]")
     parser.add_argument("--storms", type=int, default=4)
+    parser.add_argument("--spares", type=int, default=0, help="they take over, and the operator retires nobody")
     parser.add_argument("--jobs", type=int, default=1)
     parser.add_argument("--history", action="store_true", help="print each fault and each grant")
     options = parser.parse_args()
@@ -23,7 +24,7 @@ def main() -> int:
     first, _, last = options.seeds.partition("-")
     seeds, faults, broken, began_s = range(int(first), int(last or first) + 1), Counter(), 0, time.monotonic()
     with ProcessPoolExecutor(options.jobs) as pool:
-        outcomes = pool.map(partial(simulate, hosts=options.hosts, storms=options.storms), seeds)
+        outcomes = pool.map(partial(simulate, hosts=options.hosts, storms=options.storms, spares=options.spares), seeds)
         for seed, outcome in zip(seeds, outcomes, strict=True):
             faults, broken = faults + outcome.faults, broken + bool(outcome.broken)
             counts = f"{outcome.faults.total()} faults, {outcome.readings} readings, {outcome.keys} keys"

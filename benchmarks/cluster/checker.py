@@ -20,6 +20,7 @@ class Checker:
         self.granted: dict[str, float] = {}
         self.is_calm = False  # no host has been cut off from the others for a while
         self._machines = machines
+        self._runners: dict[int, list[Machine]] = {}  # of each host's stakes, in turn
         self._layouts: list[Machines] = []  # under which keys may have been granted since every member last knew all
 
     def release(self, machine: Machine, acks: Sequence[Ack]) -> None:
@@ -32,6 +33,13 @@ class Checker:
     def grant(self, machine: Machine, key: str, range_m: float) -> None:
         if self.granted.setdefault(key, range_m) != range_m:
             raise BrokenPromiseError(f"{machine} granted the key {key!r} to a second reading")
+
+    def run_stakes(self, machine: Machine) -> None:
+        """Called in each tick in which it does. No machine runs them again once another has begun."""
+        if machine not in (runners := self._runners.setdefault(machine.index, [])):
+            runners.append(machine)
+        elif machine is not runners[-1]:
+            raise BrokenPromiseError(f"{machine} ran its stakes after {runners[-1]} had begun to")
 
     def watch_layouts(self, members: Sequence[Machine]) -> None:
         networks = {each.network.members.digest: each.network for each in members if each.host}

@@ -14,12 +14,14 @@ KINDS = "kill", "reboot", "pause", "cut", "wipe", "restore", "damage"
 _SPANS_S = 0.3, 0.3, 1.0, 1.0, 3.0, 8.0
 _CALM_S = 8.0  # after this long, every host hears all that it needs again
 _LEAST_MACHINES = 4
+_ABSENCES_S = 7.0, 9.0, 10.0, 11.0, 12.0, 15.0, 19.0, 25.0, 40.0  # round the times of a takeover
 
 
 class Faults:
     def __init__(self, simulation: Simulation) -> None:
         self.counts: Counter[str] = Counter()  # of hosts struck
         self._world, self._draw, self._wire = simulation, simulation.draw, simulation.wire
+        self._absent: list[Machine] = []  # for so long that spares may take their places
         self._kinds = self._draw.sample(KINDS, self._draw.randint(2, len(KINDS)))  # a few kinds reach deeper
 
     def storm(self, span_s: float) -> None:
@@ -48,6 +50,27 @@ class Faults:
         if lost := self._only_on(struck) & world.checker.released.keys():
             raise BrokenPromiseError(f"{struck} have the only copies of {min(lost)}")
         self._strike("wipe", struck, 1.0)
+
+    def outlast(self) -> None:
+        """Some machines are killed, paused or cut off together for long. Faults may go on, among the spares too."""
+        world, draw = self._world, self._draw
+        world.settle()
+        world.has_clients = True
+        world.run(draw.uniform(0, 3))
+        kind, span_s = draw.choice(("reboot", "pause", "cut", "cut")), draw.choice(_ABSENCES_S)
+        self._absent = self._some_members()
+        while len(world.spares) < len(self._absent):
+            world.list_spare()
+        if self._absent:
+            self._strike(kind, self._absent, span_s, is_exact=True)
+        for _ in range(round(span_s / 5) + 2):
+            if world.spares and draw.random() < 0.2:
+                self._strike(
+                    draw.choice(("kill", "pause", "cut")), [draw.choice(world.spares)], draw.choice(_ABSENCES_S)
+                )
+            draw.choice((self.storm, world.run))(5.0)
+        world.settle()
+        self._absent, self.counts["takeover"] = [], world.takeovers
 
     def retire(self) -> None:
         world, gone = self._world, self._some_members()
@@ -105,25 +128,27 @@ class Faults:
         self.counts[verb] += len(new or gone)
         cut.until_s = self._wire.now_s + draw.choice((0, _CALM_S))
 
-    def _strike(self, kind: str, struck: Sequence[Machine], span_s: float) -> None:
+    def _strike(self, kind: str, struck: Sequence[Machine], span_s: float, is_exact: bool = False) -> None:
         draw, until_s = self._draw, self._wire.now_s + span_s
         if kind == "restore" and any(each.disk.backed_up is None or draw.random() < 0.1 for each in struck):
             for machine in struck:
                 machine.disk.back_up()
             return
-        if kind in ("wipe", "restore", "damage") and self._only_on(struck):
+        if kind in ("wipe", "restore", "damage") and self._only_on([*struck, *self._absent]):
             kind = "reboot"
         self._world.note(f"{kind} {struck} for {span_s:g} s")
         self.counts[kind] += len(struck)
         if kind == "cut":
             more = draw.sample(self._world.members, draw.choice((0, 0, 1, len(self._world.members) // 2)))
+            more *= not is_exact
             self._wire.cuts.append(Cut({each.address[:2] for each in (*struck, *more)}, until_s, draw.random() < 0.3))
             return
         for machine in struck:
             if kind == "pause":
                 machine.resumes_s = max(machine.resumes_s, until_s)
                 continue
-            machine.kill(span_s, has_power=kind == "kill" or (kind != "reboot" and draw.random() < 0.5))
+            down_s = max(span_s, machine.resumes_s - self._wire.now_s) if machine in self._absent else span_s
+            machine.kill(down_s, has_power=kind == "kill" or (kind != "reboot" and draw.random() < 0.5))
             if kind == "wipe":
                 machine.disk.wipe()
             elif kind == "restore":

@@ -10,13 +10,17 @@ from benchmarks.cluster.disk import Disk, Disks
 from benchmarks.cluster.wire import Wire
 from icestake.engines.host.addresses import Address
 from icestake.engines.host.control.membership import Membership
+from icestake.engines.host.control.takeover import Takeovers
 from icestake.engines.host.idempotency.quorum import Keys
 from icestake.engines.host.idempotency.store import Places, Row
 from icestake.engines.host.replication.catch_up import CatchUp
 from icestake.engines.host.replication.replica import Mirror
-from icestake.engines.host.transport.majority import Majority
+from icestake.engines.host.transport.lease import Lease
+from icestake.engines.host.transport.majority import Majority, State
 from icestake.engines.host.transport.network import Network
+from icestake.engines.host.transport.packets import STANDBY
 from icestake.engines.host.transport.roster import Roster
+from icestake.engines.host.transport.standby import Standby
 from icestake.errors import UserError
 from icestake.stake.ports import Reading
 from icestake.storage.ack_log import Ack
@@ -34,7 +38,9 @@ class Machine:
         self.network: Network | None = None
         self.host: Host | None = None  # once the roster gives it a place
         self.resumes_s = 0.0  # when it starts again, or thaws
-        self.has_run = self.is_fenced = False
+        self.has_run = self.is_fenced = self.has_spares = False
+        self.standby: Standby | None = None
+        self.is_spare = False  # and has no place yet
 
     def __repr__(self) -> str:
         return f"host {self.index} ({self.address})"
@@ -46,6 +52,8 @@ class Machine:
 
     def work(self) -> None:
         if self.resumes_s > self.wire.now_s:
+            return
+        if self.is_spare and self._stands_by():
             return
         self._disks.current, self.network = self.disk, self.network or self._connect()
         try:
@@ -61,12 +69,26 @@ class Machine:
             self.is_fenced = True
             self.kill(math.inf)
 
+    def runs_stakes(self) -> bool:
+        return bool((host := self.running()) and host.lease and host.lease.is_held())
+
+    def _stands_by(self) -> bool:
+        if not self.standby:
+            roster = Roster([self.disk.folder], STANDBY)
+            self.standby = Standby(self.hosts, self.address, b"key", roster, self.wire.platform)
+        self.standby.work()
+        if (place := self.standby.place) is not None:
+            self.standby.close()
+            self.index, self.standby, self.is_spare = place, None, False
+        return self.is_spare
+
     def kill(self, down_s: float, has_power: bool = True) -> None:
         self.disk.stop(has_power)
         if self.host:
             self.host.die()
-        if self.network:
-            self.network.close()
+        for end in filter(None, (self.network, self.standby)):
+            end.close()
+        self.standby = None
         self.host, self.network, self.resumes_s = None, None, self.wire.now_s + down_s
 
     def _connect(self) -> Network:
@@ -96,6 +118,12 @@ class Host:
         self._remember(self.mirror.logged())
         self.mirror.on_copy = self._remember
         self.membership = Membership(network, self.majority, self.keys, self.mirror.has_spread)
+        self.lease = self.takeovers = None
+        if machine.has_spares:
+            self.lease = Lease(network, self.majority, self.keys.had_own_disk or not machine.has_run, platform.clock)
+            self.takeovers = Takeovers(network, self.majority, self.lease, lambda: True)
+            self._is_refilling = not self.keys.had_own_disk and machine.has_run
+            self._tell_state()
 
     def acknowledge(self, reading: Reading) -> None:
         self.on_stakes.add(reading)
@@ -106,6 +134,9 @@ class Host:
         self.mirror.work()
         self.catch_up.work()
         self.keys.work()
+        if self.takeovers:
+            self.takeovers.work()
+            self._tell_state()
         self.majority.work()
 
     def die(self) -> None:
@@ -114,6 +145,10 @@ class Host:
             log.close()
         if db := self.keys._votes._db:
             db.close()
+
+    def _tell_state(self) -> None:
+        self._is_refilling &= bool(self.catch_up.awaited & self.mirror.usual_keepers())
+        self.majority.state = self.takeovers.state | State.REFILLING * self._is_refilling
 
     def _remember(self, acks: Iterable[Ack]) -> None:
         self.keys.remember((each.key, each.range_m) for _, _, each in acks if each.key)

@@ -27,25 +27,26 @@ class Outcome(NamedTuple):
 
 
 @contextmanager
-def simulation(seed: int, hosts: int) -> Iterator[Simulation]:
+def simulation(seed: int, hosts: int, spares: int = 0) -> Iterator[Simulation]:
     with ExitStack() as stack:
         folder = stack.enter_context(tempfile.TemporaryDirectory(prefix="cluster-", dir=MEMORY))  # SQLite does sync
         stack.enter_context((disks := Disks()).mounted())
         logging.disable(logging.WARNING)
         stack.callback(logging.disable, logging.NOTSET)
-        world = Simulation(Path(folder), disks, seed, hosts)
+        world = Simulation(Path(folder), disks, seed, hosts, spares)
         stack.callback(lambda: [machine.kill(0) for machine in world.machines])
         yield world
 
 
-def simulate(seed: int, hosts: int, storms: int = 4) -> Outcome:
-    with simulation(seed, hosts) as world:
+def simulate(seed: int, hosts: int, storms: int = 4, spares: int = 0) -> Outcome:
+    with simulation(seed, hosts, spares) as world:
         faults, broken = Faults(world), ""
         try:
             world.run(2.0)
             for _ in range(storms):
                 faults.storm(_STORM_S)
-                world.draw.choice((faults.retire, faults.replace, faults.lose_what_is_promised))()
+                changes = faults.retire, faults.replace, faults.lose_what_is_promised
+                world.draw.choice((*[faults.outlast] * 4, changes[2]) if spares else changes)()
             world.settle()
         except BrokenPromiseError as error:
             broken = f"at {world.wire.now_s:.1f} s: {error}"

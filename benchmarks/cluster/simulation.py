@@ -11,6 +11,7 @@ from benchmarks.cluster.disk import Disk, Disks
 from benchmarks.cluster.machine import Machine
 from benchmarks.cluster.wire import Wire
 from icestake.engines.host.addresses import Address
+from icestake.engines.host.transport.roster import Roster
 from icestake.stake.ports import Reading
 from icestake.storage.ack_log import Ack
 
@@ -28,7 +29,7 @@ class Claim(NamedTuple):
 
 
 class Simulation:
-    def __init__(self, folder: Path, disks: Disks, seed: int, count: int) -> None:
+    def __init__(self, folder: Path, disks: Disks, seed: int, count: int, spares: int = 0) -> None:
         self.draw = draw = random.Random(seed)
         self.wire = Wire(draw, draw.choice((0.0, 0.01, 0.05)))
         self.machines: list[Machine] = []
@@ -44,7 +45,15 @@ class Simulation:
             Address(f"10.0.{n // each // 250}.{n // each % 250}", n + 1, f"rack{n // each % racks}")
             for n in range(count)
         ]
+        self.has_spares, self.takeovers = bool(spares), 0
         self.members = [self._add_machine(index) for index in range(count)]
+        self.spares: list[Machine] = []  # that have yet to run stakes
+        for _ in range(spares):
+            self.list_spare()
+
+    def list_spare(self) -> None:
+        self.spares.append(spare := self.add_spare(self.draw.randrange(len(self.listed))))
+        spare.is_spare, spare.address = True, spare.address._replace(port=60_000)
 
     def add_spare(self, index: int) -> Machine:
         """A new machine that waits to be given this host's place."""
@@ -56,6 +65,7 @@ class Simulation:
     def _add_machine(self, index: int) -> Machine:
         disk = Disk(self._folder / str(len(self.machines)))
         self.machines.append(Machine(self.wire, self._disks, disk, index, self.listed, self._released))
+        self.machines[-1].has_spares = self.has_spares
         return self.machines[-1]
 
     def note(self, event: str) -> None:
@@ -65,7 +75,9 @@ class Simulation:
         self.wire.tick()
         for machine in self.draw.sample(self.machines, len(self.machines)):
             machine.work()
-            if machine.is_fenced and machine in self.members:
+            if machine.runs_stakes():
+                self._ran_stakes(machine)
+            if machine.is_fenced and machine in self.members and not self._is_succeeded(machine):
                 raise BrokenPromiseError(f"{machine} is a member, and was fenced")
         self.checker.watch_layouts(self.members)
         self._unblock()
@@ -74,6 +86,27 @@ class Simulation:
         self.claims = [
             claim for claim in self.claims if claim.until_s > self.wire.now_s and not self._is_settled(claim)
         ]
+
+    def _ran_stakes(self, machine: Machine) -> None:
+        self.checker.run_stakes(machine)
+        if machine in self.spares:
+            self.note(f"{machine} runs its stakes")
+            old = next(each for each in self.members if each.index == machine.index)
+            self.members = [machine if each is old else each for each in self.members]
+            self.spares.remove(machine)
+            self.ousted.append(old)
+            self.takeovers += 1
+
+    def _is_succeeded(self, machine: Machine) -> bool:
+        """Whether a roster on some disk gives its place to a spare."""
+        rosters = (Roster([each.disk.folder], each.index) for each in self.machines if self.has_spares)
+        spares = {each.address[:2] for each in self.spares}
+        return any(
+            (change.name, change.port) in spares
+            for each in rosters
+            for change in each.changes
+            if change.host == machine.index
+        )
 
     def run(self, span_s: float) -> None:
         until_s = self.wire.now_s + span_s
@@ -90,9 +123,11 @@ class Simulation:
     def settle(self) -> None:
         """Ends every fault and waits for the repairs. Then new keys must be granted, and old ones refused."""
         self.has_clients, self.wire.cuts = False, []
-        for machine in self.members + [each for each in self.ousted if not each.is_fenced]:
+        for machine in self.members + [each for each in self.ousted + self.spares if not each.is_fenced]:
             machine.resumes_s = 0.0
         self.run(_CLIENT_S)
+        if self.has_spares:
+            self.run_until(lambda: (f"{each} runs no stakes" for each in self.members if not each.runs_stakes()))
         if any(each.address == self.listed[each.index] for each in self.members):  # or the ousted may know of none
             self.run_until(lambda: (f"{each} is not fenced" for each in self.ousted if not each.is_fenced))
         old = self.draw.sample(list(self.checker.granted), min(len(self.checker.granted), _OLD_KEYS_TRIED))
@@ -122,7 +157,7 @@ class Simulation:
     def _call(self) -> None:
         """A stake acknowledges a reading, and clients race for a new key, or try a recent one for another reading."""
         draw, machine = self.draw, self.draw.choice(self.machines)
-        if host := machine.running():
+        if (host := machine.running()) and (machine.runs_stakes() or not self.has_spares):
             host.acknowledge(Reading(machine.index, 0, self.wire.now_s, draw.random()))
         if draw.random() < 0.5:
             key = self.new_key() if draw.random() < 0.5 else f"k{max(self._keys - int(draw.expovariate(0.1)), 0)}"
@@ -131,6 +166,8 @@ class Simulation:
 
     def _is_settled(self, claim: Claim) -> bool:
         machine, key, range_m, _ = claim
+        if self.has_spares and not machine.runs_stakes():
+            return False
         if not (host := machine.running()) or (is_granted := host.keys.claim(key, range_m)) is None:
             return False
         if is_granted:

@@ -14,7 +14,7 @@ from icestake.files import STARTING_FILE, marked
     required=True,
     type=click.Path(path_type=Path),
     metavar="FILE",
-    help="One host[:port] a line. rack=NAME and weight=N may follow.",
+    help="One host[:port] a line. rack=NAME, weight=N and spare may follow.",
 )
 @click.option("--index", required=True, type=int, metavar="I", help="This machine's place in FILE, from 0.")
 @click.option("--start-at", required=True, type=float, metavar="UNIXTIME", help="When simulated time is 0.")
@@ -52,16 +52,18 @@ def command(
 
     Start it on every machine with the same SCENARIO, FILE, --start-at and --speedup. Run it again after a crash, with
     or without its disk, and it rejoins the run in progress.
+
+    A machine whose line says `spare` runs no stakes until it takes over those of a host that has fallen silent.
     """
     launched_at = time.time()
 
     with marked(out, STARTING_FILE):  # or a client would be told that this is no run, and give up its reading
-        from icestake.engines.host.addresses import parse_address, read_hosts
+        from icestake.engines.host.addresses import parse_address, read_listing
         from icestake.engines.processes import refuse_other_scale, run_host
         from icestake.field.fitness import refuse_to_run
         from icestake.world.run_folder import SCENARIO_FOLDER, load_to_rejoin
 
-        addresses = read_hosts(hosts)
+        addresses, spares = read_listing(hosts)
         own = None if address is None else parse_address([address], "--address")
         loaded = load_to_rejoin(scenario, seed, out)
         if not (out / SCENARIO_FOLDER).exists():
@@ -80,5 +82,6 @@ def command(
             secret=secret,
             address=own,
             insecure=insecure,
+            spares=spares,
         )
     click.echo(f"Host {index} has finished. Give {out} to `icestake check` with the other hosts' folders.")

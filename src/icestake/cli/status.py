@@ -4,6 +4,8 @@ from pathlib import Path
 import click
 
 from icestake.cli._field import TIME, progress
+from icestake.cli._hosts import ask_hosts, describe_hosts
+from icestake.errors import UserError
 
 
 @click.command()
@@ -14,13 +16,21 @@ def command(runs: tuple[Path, ...], as_json: bool, since_s: float | None) -> Non
     """Show the health of a running or finished network, from what its stakes publish.
 
     It gives the open share, the silent stakes, the alarms that stand, the budget in use, and how near the stakes are
-    to needing a collection. Give the folders of several machines together.
+    to needing a collection. Give the folders of several machines together. The folder of a host that runs on this
+    machine also gives the state of all hosts, and what to do about any that are dead, late or waiting.
 
     --since adds new and growing crevasses, the ground that was lost, and the stakes to visit.
     """
     from icestake.field.status import describe, read_status
 
-    status, briefing = read_status(runs), ""
+    cluster, briefing = ask_hosts(runs), ""
+    try:
+        status = read_status(runs)
+    except UserError:
+        if cluster and not as_json:
+            click.echo(describe_hosts(cluster))
+        raise
+    status["cluster"] = cluster
     if since_s is not None:
         from icestake.api import open_run
         from icestake.field.briefing import describe_changes
@@ -32,4 +42,6 @@ def command(runs: tuple[Path, ...], as_json: bool, since_s: float | None) -> Non
             step("comparing")
             status["changes"] = now.changes(since_s)
         briefing = "\n\n" + describe_changes(status["changes"])
+    if cluster:
+        briefing = f"\n{describe_hosts(cluster)}{briefing}"
     click.echo(json.dumps(status, allow_nan=False) if as_json else describe(status) + briefing)

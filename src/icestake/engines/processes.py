@@ -1,16 +1,20 @@
 """The real engine: one OS process, socket and SQLite file for each stake, on one machine or on many."""
 
 import hmac
+import json
 import logging
 import math
+import select
 import sys
 import time
 from collections.abc import Sequence
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from dataclasses import replace
 from functools import partial
 from ipaddress import ip_address
 from pathlib import Path
+
+import numpy as np
 
 from icestake.engines.host import saved_data, system
 from icestake.engines.host.addresses import Address
@@ -25,8 +29,9 @@ from icestake.engines.host.share import STAKE_MODULE, Share
 from icestake.engines.host.supervisor import Supervisor
 from icestake.engines.host.transport import packets
 from icestake.engines.host.transport.network import Network
-from icestake.engines.host.transport.platform import listening_ip
+from icestake.engines.host.transport.platform import listening_ip, since_boot_s
 from icestake.engines.host.transport.roster import Roster
+from icestake.engines.host.transport.standby import Standby
 from icestake.engines.secret import read_secret
 from icestake.errors import UserError
 from icestake.files import FINISHED_FILE, listed, write_whole
@@ -36,7 +41,7 @@ from icestake.record.parts import close_lists
 from icestake.storage.copies import DISKS, LOGS, disk_folder
 from icestake.storage.seal import sealed
 from icestake.storage.sqlite import disk_path
-from icestake.world.run_folder import start_run
+from icestake.world.run_folder import RUN_FILE, read_run, start_run
 from icestake.world.run_lock import is_in_use, sole_use
 from icestake.world.scenario import Scenario, load_scenario
 from icestake.world.schedule import SLOTS
@@ -44,6 +49,7 @@ from icestake.world.schedule import SLOTS
 log = logging.getLogger(__name__)
 
 _BEAT_S = (0.02, 1.0)
+_STANDBY_POLL_S, _UNHEARD_S = 0.1, 15.0
 # SQLite's write-ahead log needs all its users on one machine: https://sqlite.org/wal.html
 _NETWORK_FILE_SYSTEMS = (
     "nfs",
@@ -83,15 +89,21 @@ def run_host(
     secret: Path | None = None,
     address: Address | None = None,
     insecure: bool = False,
+    spares: Sequence[Address] = (),
 ) -> None:
     """Runs one machine's share by the wall clock, from the Unix time `start_at`.
 
     If that time had passed at `launched_at`, which is by default now, it rejoins the run from then.
     A machine with an `address` of its own waits until `icestake replace` has given it this host's place.
     One that other machines can reach needs a `secret`, unless it is `insecure`.
+    The indices of the `spares` follow the hosts'. Each waits for the place of a host that has fallen silent.
     """
-    if not 0 <= index < len(hosts):
-        raise UserError(f"--index is {index}, but the {len(hosts)} hosts are numbered from 0 to {len(hosts) - 1}")
+    if not 0 <= index < (count := len(hosts) + len(spares)):
+        raise UserError(f"--index is {index}, but the {count} hosts are numbered from 0 to {count - 1}")
+    if is_spare := index >= len(hosts):
+        if address:
+            raise UserError("a spare needs no --address; change its line in its own hosts file")
+        address = spares[index - len(hosts)]
     if len(hosts) > len(scenario.stakes):
         raise UserError(f"there are {len(hosts)} hosts but only {len(scenario.stakes)} stakes; list fewer hosts")
     if not 0 < start_at < time.time() + 7 * 86400:
@@ -109,7 +121,11 @@ def run_host(
             "Make one with `(umask 077; openssl rand -hex 32 > secret)`, and give every host --secret and a copy of "
             "that file; or add --insecure, if you trust all that is on this network"
         )
-    _run(replace(share, secret=read_secret(secret) if secret else b"", address=address))
+    share = replace(share, secret=read_secret(secret) if secret else b"", address=address, spares=spares)
+    if not is_spare:
+        _run(share)
+    elif (place := _stand_by(share)) is not None:
+        _run(replace(share, index=place))
 
 
 def refuse_other_scale(name: str, seed: int | None, begun: Scenario) -> None:
@@ -125,12 +141,49 @@ def refuse_other_scale(name: str, seed: int | None, begun: Scenario) -> None:
         )
 
 
-def _run(share: Share) -> None:
+def _stand_by(share: Share) -> int | None:
+    """The host whose place this spare has taken, now or earlier. None if the run has ended without that."""
+    assert share.address
+    out, details = share.out, {name: value for name, value in _details(share).items() if name != "host"}
+    if (out / RUN_FILE).exists() and (place := read_run(out).get("host")) is not None:
+        return int(place)
+    _check(replace(share, index=int(np.argmax(np.bincount(share.host_of)))))
+    try:
+        scenario = start_run(share.scenario, out, details | {"spare": True}, rejoin=True)
+        with sole_use(out), operator_log(out), signal_check() as check_signals:
+            key, began_s = _key(share, scenario.key), since_boot_s()
+            with closing(Standby(share.hosts, share.address, key, Roster([out], packets.STANDBY))) as standby:
+                log.warning("this spare waits for the place of a host that falls silent")
+                was_heard = True
+                while (place := standby.place) is None and share.age_s(scenario.duration_s) < 0:
+                    check_signals()
+                    standby.work()
+                    is_heard = since_boot_s() - max(standby.heard_s, began_s) < _UNHEARD_S or not share.has_opened()
+                    if was_heard and not is_heard:
+                        log.warning("no host answers: they are down, or their scenario, file, times or secret differ")
+                    was_heard = is_heard
+                    select.select([standby.socket], [], [], _STANDBY_POLL_S)
+            if place is None:
+                write_whole(out / FINISHED_FILE, b"")
+                return None
+            log.warning("this spare takes over as host %d", place)
+            about = {name: value for name, value in read_run(out).items() if name != "spare"} | {"host": place}
+            write_whole(out / RUN_FILE, json.dumps(about, indent=2).encode() + b"\n")
+            return place
+    except OSError as error:
+        raise UserError(f"the spare cannot go on: {error}") from error
+
+
+def _check(share: Share) -> None:
     if sys.platform != "linux":
         raise UserError("real processes need Linux; use --engine sim here")
     if share.speedup is not None and not 0 < share.speedup < math.inf:
         raise UserError("--speedup must be a positive number")
     check_capacity(share)
+
+
+def _run(share: Share) -> None:
+    _check(share)
     out, with_room.is_limited = share.out, False
     try:
         share = replace(share, scenario=start_run(share.scenario, out, _details(share), rejoin=bool(share.hosts)))
@@ -226,6 +279,8 @@ def _key(share: Share, scenario: object) -> bytes:
     key, racks = _run_key(share, scenario), [host.rack for host in share.hosts]
     if any(racks) or share.weights:
         key = packets.run_key(key, racks, share.weights)
+    if share.spares:  # all must keep to leases, but need not know each spare
+        key = packets.run_key(key, "spares")
     return hmac.digest(share.secret, key, "sha256") if share.secret else key
 
 

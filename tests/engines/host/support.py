@@ -144,14 +144,17 @@ class Fleet:
     On a busy machine they load for longer than that, and join late. So wait for what they have done, not for a time.
     """
 
-    def __init__(self, stack, folder, scenario, count, speedup, lead_s=3.0):
+    def __init__(self, stack, folder, scenario, count, speedup, lead_s=3.0, spares=0):
         self._stack, self._folder, self._scenario, self._speedup = stack, folder, scenario, speedup
+        count += spares
         with ExitStack() as sockets:
             ends = [sockets.enter_context(socket.socket(socket.AF_INET, socket.SOCK_DGRAM)) for _ in range(count)]
             for end in ends:
                 end.bind((LOOPBACK, 0))
             self.ports = [end.getsockname()[1] for end in ends]
-        (folder / "hosts.txt").write_text("".join(f"{LOOPBACK}:{port}\n" for port in self.ports))
+        (folder / "hosts.txt").write_text(
+            "".join(f"{LOOPBACK}:{port}{' spare' * (n >= count - spares)}\n" for n, port in enumerate(self.ports))
+        )
         self.runs = [folder / f"run{index}" for index in range(count)]
         self.data = [folder / f"data{index}" for index in range(count)]
         self.start_at = time.time() + lead_s
@@ -177,6 +180,7 @@ class Fleet:
 
 @contextmanager
 def fleet(folder, scenario, count, speedup, **options):
+    """It starts no spare, which would take the place of a host that is slow to load."""
     with ExitStack() as stack:
         hosts = Fleet(stack, folder, scenario, count, speedup, **options)
         for index in range(count):

@@ -1,4 +1,4 @@
-"""The hosts file: one `host[:port] [rack=NAME] [weight=N]` a line."""
+"""The hosts file: one `host[:port] [rack=NAME] [weight=N] [spare]` a line."""
 
 import re
 from collections import defaultdict
@@ -25,18 +25,30 @@ class Address(NamedTuple):
 
 
 def read_hosts(path: Path) -> list[Address]:
-    """The machines in the order of their indices. Blank lines and `#` comments do not count."""
+    return read_listing(path)[0]
+
+
+def read_listing(path: Path) -> tuple[list[Address], list[Address]]:
+    """The hosts and then the spares, in the order of their indices. Blank lines and `#` comments do not count."""
     try:
         lines = path.read_text(encoding="utf-8-sig").splitlines()
     except OSError as error:
         raise UserError(f"cannot read {path}: {error.strerror}") from error
     except UnicodeDecodeError as error:
         raise UserError(f"{path} is not UTF-8 text") from error
-    hosts, listed_on = list[Address](), dict[str, int]()
+    hosts, spares, listed_on = list[Address](), list[Address](), dict[str, int]()
     for number, line in enumerate(lines, 1):
         if not (words := line.partition("#")[0].split()):
             continue
-        hosts.append(address := parse_address(words, f"{path}, line {number}"))
+        where, is_spare = f"{path}, line {number}", "spare" in words[1:]
+        address = parse_address([words[0], *(word for word in words[1:] if word != "spare")], where)
+        if is_spare and any(word.startswith("weight=") for word in words):
+            raise UserError(
+                f"{where}: a spare has no weight, since it takes all the stakes of the host that it replaces"
+            )
+        if spares and not is_spare:
+            raise UserError(f"{where}: list the spares after all the hosts, so that each host's number is its place")
+        (spares if is_spare else hosts).append(address)
         if listed_on.setdefault(str(address), number) != number:
             raise UserError(
                 f"{path}, line {number}: {address} is already on line {listed_on[str(address)]}; "
@@ -44,7 +56,12 @@ def read_hosts(path: Path) -> list[Address]:
             )
     if not 0 < len(hosts) <= MAX_HOSTS:
         raise UserError(f"{path} must list from 1 to {MAX_HOSTS:,} hosts")
-    return hosts
+    if spares and (len(hosts) < 3 or len({each.name for each in hosts}) == 2):
+        raise UserError(
+            f"{path} has spares, but fewer than three other machines. Neither of two can tell whether the other is "
+            "dead or cut off, so list a third host, or use `icestake replace`"
+        )
+    return hosts, spares
 
 
 def group(hosts: Sequence[Address], retired: Collection[int] = ()) -> list[list[int]]:
@@ -64,7 +81,9 @@ def parse_address(words: list[str], where: str) -> Address:
     for word in words[1:]:
         label, _, value = word.partition("=")
         if label not in ("rack", "weight") or not value or "=" in value:
-            raise UserError(f"{where}: {word!r} is neither rack=NAME nor weight=N, each written without blanks")
+            raise UserError(
+                f"{where}: {word!r} is neither rack=NAME nor weight=N nor spare, each written without blanks"
+            )
         if labels.setdefault(label, value) != value:
             raise UserError(f"{where}: {label} is given twice")
     if not _WEIGHT.fullmatch(weight := labels.get("weight", "1")) or not float(weight):

@@ -1,4 +1,4 @@
-"""The client's side of `ask`, `submit`, `collect`, `retire`, `replace`, `unblock` and `handheld`.
+"""The client's side of `ask`, `submit`, `collect`, `retire`, `replace`, `unblock`, `status` and `handheld`.
 
 A running host names its Unix datagram socket in RUN/control.json. The socket is abstract, so a run folder may have any
 path and holds nothing that cannot be copied; the token in that file, which only its owner can read, grants access.
@@ -7,11 +7,13 @@ if it knows one, and how long its rounds really take. After `waiting`, the host 
 A reply repeats the request's random `call`, since it may come from another socket of the host.
 """
 
+import base64
 import json
 import os
 import select
 import socket
 import time
+import zlib
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
@@ -93,6 +95,26 @@ def unblock(run: Path | str, timeout_s: float | None = None) -> None:
     _call(Path(run), {"verb": "unblock"}, timeout_s, COLLECT_PATIENCE, "some keys may still wait")
 
 
+def hosts(run: Path | str, timeout_s: float | None = None) -> Message:
+    """The state of all the hosts, as this one has heard it. It is what `status --json` gives as `cluster`."""
+    reply = _call(Path(run), {"verb": "hosts"}, timeout_s, ASK_PATIENCE, "no word of the hosts")
+    return json.loads(zlib.decompress(base64.b64decode(reply["packed"])))
+
+
+def packed(message: Message) -> Message:
+    """So that a table of thousands of hosts fits a reply."""
+    return {"packed": base64.b64encode(zlib.compress(json.dumps(message).encode())).decode()}
+
+
+def may_answer(run: Path) -> bool:
+    """Whether the folder's host runs on this machine, if perhaps paused."""
+    with suppress(UserError, OSError), socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as end:
+        if control := _read_control(run):
+            end.connect(f"\0{control['socket']}")
+            return True
+    return False
+
+
 def handheld(run: Path | str, x: float, y: float, rounds: int, timeout_s: float | None = None) -> Message:
     """Switches a handheld on at this place for so many rounds. Gives `t_s`, and a `chart` for `visitors.unpacked`."""
     request = {"verb": "handheld", "x": x, "y": y, "rounds": rounds}
@@ -106,7 +128,7 @@ def checked(key: object) -> str:
 
 
 def _call(run: Path, request: Message, timeout_s: float | None, patience: tuple[float, float], miss: str) -> Message:
-    unsettled = UserError if request["verb"] == "ask" else LaterError
+    unsettled = UserError if request["verb"] in ("ask", "hosts") else LaterError
     if (control := _read_control(run)) is None:
         until_s = time.monotonic() + _LAUNCH_S
         while (
@@ -185,6 +207,9 @@ def _may_return(run: Path) -> bool:
 def _not_running(run: Path) -> str:
     if (run / CONTROL_FILE).exists():
         return f"the host of {run} is not running on this machine; it was killed, or runs elsewhere"
+    with suppress(OSError, ValueError, TypeError, KeyError):
+        if json.loads((run / "run.json").read_bytes())["spare"]:
+            return f"{run} is the folder of a spare that has taken no host's place; give a host's folder"
     if _may_return(run):
         return f"no stakes are running in {run}: its host is starting, or has stopped before the end of the run"
     if (run / "run.json").exists():

@@ -68,6 +68,17 @@ class Pace:
             self._was_frozen |= now_s - self._seen_s > max(SLOTS * self._slot_s, _LEAST_FREEZE_S)
             self._seen_s = now_s
 
+    def stand_still(self, now_s: float) -> None:
+        """The host may take no step for now. It goes on from the present, and gives up once the run is over."""
+        self._was_frozen, self._first_round_end = True, 0
+        if self._position(now_s) >= self._steps + _MOST_LAG_S / self._slot_s:
+            self._skip(self._steps - self.next_step)
+
+    def is_late(self, now_s: float) -> bool:
+        """Whether it is over a round behind, or has lately skipped rounds."""
+        has_skipped = bool(self.skips) and self.next_step - self.skips[-1][1] < _TRIAL_ROUNDS * SLOTS
+        return has_skipped or -self.wait_s(now_s) > max(SLOTS * self._slot_s, _LEAST_FREEZE_S)
+
     def wait_s(self, now_s: float) -> float:
         """How long until the next step is due."""
         return (self.next_step - self._position(now_s)) * self._slot_s if self._slot_s else 0.0

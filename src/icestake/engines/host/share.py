@@ -37,6 +37,7 @@ class Share:
     launched_at: float = field(default_factory=time.time)
     secret: bytes = field(default=b"", repr=False)
     address: Address | None = None  # of a machine that takes the place of the listed one
+    spares: Sequence[Address] = ()  # if there are any, a host runs its stakes only while it holds a lease
 
     @property
     def host_count(self) -> int:

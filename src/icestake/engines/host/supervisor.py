@@ -205,6 +205,7 @@ class Supervisor:
         self._is_warm = True
         if self._share.scenario.hardware.power and not self.desk.had_own_disk:
             self._await_log()
+        self._await_lease()
         slot_s = step_start_s(1, self._share.scenario.round_s)
         earliest_step = 0 if last_published_s is None else math.floor(last_published_s / slot_s) + 1
         self._first_step = self._pace.join(earliest_step)
@@ -222,6 +223,15 @@ class Supervisor:
             for emulator in self._emulators:
                 emulator.channel.send("practise", time.monotonic() + wait_s - _SETTLING_S)
         self.desk.closed_because = ""
+
+    def _await_lease(self) -> None:
+        if lease := self.desk.lease:
+            if not lease.is_held() and self._share.is_rejoining:
+                log.warning("the stakes start once most machines are heard, and no other machine can be running them")
+            while not lease.is_held() and self._share.age_s(self._share.scenario.duration_s) < 0:
+                self._serve(_POLL_S)
+            if lease.is_successor or not lease.is_held():
+                self._pace.postpone(time.time())
 
     def _await_log(self) -> None:
         """Only that says which batteries are flat."""
@@ -246,10 +256,13 @@ class Supervisor:
             dynamic_ncols=True,
         ) as progress:
             while not pace.is_over:
-                if self._network and self._network.is_fenced:  # its stakes may be running elsewhere
+                unix_s = time.time()  # first, so that no step is of a time after the lease, wherever a pause falls
+                if not self.desk.may_run():
+                    if self._network and not self._network.is_fenced:
+                        pace.stand_still(unix_s)
                     self._serve(_POLL_S)
                     continue
-                if not (due := pace.take(time.time())):
+                if not (due := pace.take(unix_s)):
                     self._serve(pace.wait_s(time.time()))
                     continue
                 if self._skipped_rounds != self.health.counts["skipped_rounds"]:  # no gap may outlast word of its cause
@@ -278,7 +291,7 @@ class Supervisor:
                         emulator.channel.send("report")
                 self._serve_until_idle()
                 progress.update(pace.next_step // SLOTS - progress.n)
-                self.desk.round_wall_s = pace.round_wall_s
+                self.desk.round_wall_s, self.desk.is_late = pace.round_wall_s, pace.is_late(time.time())
 
     def _finish(self) -> None:
         self._write_health()

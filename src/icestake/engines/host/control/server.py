@@ -27,6 +27,8 @@ from icestake.engines.host.client import Message
 from icestake.engines.host.control.collect import Dispatch
 from icestake.engines.host.control.handheld import Visitors
 from icestake.engines.host.control.membership import Membership
+from icestake.engines.host.control.overview import Overview
+from icestake.engines.host.control.takeover import Takeovers
 from icestake.engines.host.disk_full import with_room
 from icestake.engines.host.idempotency.index import Meaning, meaning
 from icestake.engines.host.idempotency.quorum import Keys
@@ -35,7 +37,8 @@ from icestake.engines.host.pace import STALE_ROUNDS
 from icestake.engines.host.refusals import Refusals, left_open
 from icestake.engines.host.replication.commit import Acknowledgements
 from icestake.engines.host.share import Share
-from icestake.engines.host.transport.majority import Majority
+from icestake.engines.host.transport.lease import Lease
+from icestake.engines.host.transport.majority import Majority, State
 from icestake.engines.host.transport.network import Network
 from icestake.engines.host.transport.packets import Kind
 from icestake.errors import LaterError, UserError
@@ -66,6 +69,8 @@ _TOO_FEW = (
     "if hosts are gone for good, see `icestake retire --help`; "
     "if several lost their disks, were retired or were launched late, `icestake unblock --help`"
 )
+_ALONE = "this run has only one host"
+_NO_LEASE = "the stakes wait until their host hears most machines, since a spare may have taken them over"
 _TOO_EARLY = f"the hosts take readings from {LAUNCH_GRACE_S:g} s after the start, so that all can be launched first"
 
 
@@ -92,7 +97,7 @@ class ControlServer:
         send: Callable[..., None],
     ) -> None:
         self.closed_because = "the stakes are still starting"
-        self.is_over = False
+        self.is_over = self.is_late = False
         self.round_wall_s = share.round_wall_s
         self._share, self._network, self._acks, self._send = share, network, acks, send
         self._ids = share.scenario.stakes.ids
@@ -118,8 +123,16 @@ class ControlServer:
         if network:
             self._keys.remember(acks.meanings())
             acks.on_copied = self._keys.remember
+        self.lease: Lease | None = None
+        self._takeovers: Takeovers | None = None
+        self._overview = network and self._majority and Overview(network, self._majority, bool(share.spares))
+        if network and self._majority and share.spares:
+            self.lease = Lease(network, self._majority, self.had_own_disk or share.is_first_launch, time.time)
+            self._takeovers = Takeovers(network, self._majority, self.lease, self._is_under_way)
+        self._is_refilling = not self.had_own_disk
+        self._tell_state()
         self.dispatch = Dispatch(
-            share, network, send, lambda: not (self.closed_because or acks.is_catching_up), lambda: acks.is_whole
+            share, network, send, lambda: not (self._closure() or acks.is_catching_up), lambda: acks.is_whole
         )
         self._membership = (
             network and self._majority and Membership(network, self._majority, self._keys, acks.has_spread)
@@ -140,6 +153,10 @@ class ControlServer:
         self._socket.close()
         self._keys.close(self.is_over)
 
+    def may_run(self) -> bool:
+        """Whether no other machine can be running this host's stakes, short of an operator's mistake."""
+        return self.lease.is_held() if self.lease else not (self._network and self._network.is_fenced)
+
     def absent(self, ticket: int, why: str) -> None:
         self._reminded_s.pop(ticket, None)
         if held := self._tickets.get(ticket):
@@ -148,6 +165,8 @@ class ControlServer:
     def answered(self, ticket: int, t_s: float | None, row: tuple[Any, ...] | None, details: dict[str, object]) -> None:
         if t_s is None or row is None:
             self.absent(ticket, "has not published since it started or resumed")
+        elif not self.may_run():
+            self.absent(ticket, "may be running on another machine by now")
         elif self._is_stale(t_s):
             self.absent(ticket, "has no recent estimate: its host was paused, or is overloaded")
         elif held := self._tickets.pop(ticket, None):
@@ -179,10 +198,34 @@ class ControlServer:
     def work(self) -> None:
         """Answers the submissions that are now in the record. Call it once the record is synced."""
         self._keys.work()
-        if self._majority:
+        if self._takeovers:
+            self._takeovers.work()
+        if self._majority and self._overview:
+            self._tell_state()
             self._majority.work()
+            self._overview.work(self._is_under_way())
         for ticket in [ticket for ticket, reading in self._unmirrored.items() if self._acks.is_released(reading)]:
             self._settle(ticket, {"done": {}})
+
+    def _closure(self) -> str:
+        """Why the stakes take no request now, if they do not."""
+        return _NO_LEASE if self.lease and not (self.is_over or self.lease.is_held()) else self.closed_because
+
+    def _is_under_way(self) -> bool:
+        return self._share.has_opened() and self._share.now_s() < self._share.scenario.duration_s
+
+    def _tell_state(self) -> None:
+        if self._majority:
+            self._is_refilling = self._is_refilling and not self._acks.is_refilled
+            self._majority.state = (
+                State.STARTING * (bool(self.closed_because) and not self.is_over)
+                | State.LATE * self.is_late
+                | State.SHORT * self._acks.is_short_of_keepers
+                | State.REFILLING * self._is_refilling
+                | State.LEARNING * self._keys.is_learning
+                | State.BLOCKED * self._keys.is_blocked
+                | (self._takeovers.state if self._takeovers else 0)
+            )
 
     def _acknowledged(self, reading: Reading, meant: Meaning) -> None:
         """If the other end is on this host too, its clients need not wait for its answer to cross the radio."""
@@ -228,6 +271,8 @@ class ControlServer:
                             self.dispatch.collect(self._number(caller), reply)
                         elif message["verb"] in ("retire", "replace", "unblock"):
                             reply(self._amend(self._number(caller), message))
+                        elif message["verb"] == "hosts":
+                            reply({"done": self._overview.report()} if self._overview else {"refused": _ALONE})
                         elif message["verb"] == "handheld":
                             self.visitors.visit(self._number(caller), message, reply)
                         else:
@@ -237,7 +282,7 @@ class ControlServer:
 
     def _amend(self, number: int, message: Message) -> Message:
         if not (self._membership and self._network):
-            raise UserError("this run has only one host")
+            raise UserError(_ALONE)
         if message["verb"] == "unblock":
             return self._membership.unblock(number)
         if message["verb"] == "replace":
@@ -290,8 +335,8 @@ class ControlServer:
             if self._network.silent_s(host) > _SILENT_S:
                 why = "was retired" if host in self._network.retired else "does not answer"
                 reply({"waiting": f"host {host} ({self._network.hosts[host]}), which runs the stake, {why}"})
-        elif self.closed_because:
-            reply({"waiting": self.closed_because})
+        elif closure := self._closure():
+            reply({"waiting": closure})
         elif not request.key or self._has_key(ticket):
             reading = (request.key, self._address(request.peer), request.range_m) if request.key else None
             self._send(self._share.owners[request.stake], "request", ticket, request.stake, reading)

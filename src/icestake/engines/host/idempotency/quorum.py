@@ -113,6 +113,11 @@ class Keys:
         return bool(self._copysets) and all(map(self._may_vote_in, self._copysets))
 
     @property
+    def is_learning(self) -> bool:
+        """Whether it waits for other hosts before it votes on some keys."""
+        return not (self._votes.is_caught_up or self.is_blocked)
+
+    @property
     def is_blocked(self) -> bool:
         """Whether it has long since heard every host, and only `accept_loss` can let it vote on all its keys."""
         return self._clock() - self._blocked_s >= _BLOCKED_S

@@ -6,7 +6,6 @@ Each also names its sender's roster, and hosts that differ on that exchange thei
 or places at another address, is fenced: it takes nothing but rosters.
 """
 
-import json
 import logging
 import math
 import queue
@@ -25,7 +24,7 @@ from icestake.engines.host.channel import Loop
 from icestake.engines.host.transport import packets
 from icestake.engines.host.transport.packets import Joiner, Kind, Packet
 from icestake.engines.host.transport.platform import THIS_MACHINE, Platform
-from icestake.engines.host.transport.roster import Change, Members, Roster, changes_from
+from icestake.engines.host.transport.roster import Change, Members, Roster, parts_from
 from icestake.engines.secret import ReplayWindow
 from icestake.errors import UserError
 
@@ -53,13 +52,15 @@ _FOR_CLIENTS = (
     Kind.PONG,
     Kind.ROSTER,
     Kind.GOSSIP,
+    Kind.RUMOURS,
     Kind.SETTLING,
     Kind.SETTLED,
     Kind.UNBLOCK,
 )
 # These mean nothing to a host with another roster, since other machines then speak for the keys.
-_WITHIN_A_ROSTER = Kind.GOSSIP, Kind.CLAIM, Kind.VOTE, Kind.RECALL, Kind.WINNERS, Kind.SETTLING, Kind.SETTLED
-_TO_ANY_HOST = Kind.GOSSIP, Kind.PING, Kind.PONG  # so it is no sign of a move that the receiver has not been heard
+_GOSSIP = Kind.GOSSIP, Kind.RUMOURS
+_WITHIN_A_ROSTER = *_GOSSIP, Kind.CLAIM, Kind.VOTE, Kind.RECALL, Kind.WINNERS, Kind.SETTLING, Kind.SETTLED
+_TO_ANY_HOST = *_GOSSIP, Kind.PING, Kind.PONG  # so it is no sign of a move that the receiver has not been heard
 _WINDOW = 4096  # packets by which one may be overtaken
 _TELL_EVERY_S = 0.2
 _RESEND_WITHIN_S = 1.0
@@ -118,6 +119,7 @@ class Network:
         self.on_new_life: Callable[[int], None] = lambda host: None
         self.on_retirement: Callable[[], None] = lambda: None  # or any other change of `view`
         self.on_move: Callable[[], None] = lambda: None
+        self.on_spare: Callable[[Packet, tuple[str, int]], None] = lambda packet, source: None
         self.drained_s = self.clock()  # the packet in hand came after this
         self._key, self._counts, self._joiner = key, counts, Joiner()
         self._amended_s, self._appealed_s = self.clock(), -math.inf
@@ -176,6 +178,15 @@ class Network:
             packet = self._packet(kind, body, peer.life)
             peer.last = None if kind == Kind.REQUEST else packet  # the life that it was meant for may have refused it
             self._post(host, packet)
+
+    def answer_spare(self, offer: Packet, source: tuple[str, int], kind: Kind, body: bytes) -> None:
+        """With the roster too, if the spare's differs."""
+        answers = [(kind, body)]
+        if offer.roster != self.members.digest:
+            answers += ((Kind.ROSTER, piece) for piece in self._roster_in_pieces())
+        for answer in answers:
+            with suppress(OSError):
+                self._socket.sendto(packets.seal(self._key, packets.STANDBY, self._packet(*answer, offer.life)), source)
 
     def _packet(self, kind: Kind, body: bytes, to_life: int) -> Packet:
         """It is numbered when it is posted."""
@@ -261,6 +272,9 @@ class Network:
                 self.drained_s = self.clock()
                 return
             packet = packets.unseal(self._key, self.index, datagram)
+            if packet and packet[:2] == (Kind.STANDBY, packets.STANDBY):
+                self.on_spare(packet, source)
+                continue
             if not packet or packet.sender >= len(self.hosts) or packet.kind >= len(Kind):
                 self._counts["packets_foreign"] += 1
                 self._note_stranger(*source)
@@ -325,19 +339,16 @@ class Network:
         """In answer to this packet. Even an empty one is sent, since it draws the other host's."""
         peer, now_s = self._peer(packet.sender), self.clock()
         if now_s - peer.told_s >= _TELL_EVERY_S:
-            parts = sorted(self.roster.changes), sorted(self.roster.alone)
-            peer.told_s, message = now_s, zlib.compress(json.dumps(parts).encode())
-            for body in packets.cut(message, zlib.crc32(message)):
+            peer.told_s = now_s
+            for body in self._roster_in_pieces():
                 self._post(packet.sender, self._packet(Kind.ROSTER, body, packet.life), target)
+
+    def _roster_in_pieces(self) -> list[bytes]:
+        return packets.cut(message := self.roster.to_bytes(), zlib.crc32(message))
 
     def _told_roster(self, host: int, body: bytes) -> None:
         if message := self._joiner.join(host, body):
-            try:
-                changes, alone = map(changes_from, json.loads(zlib.decompress(message)))
-            except TypeError as error:
-                raise ValueError("malformed roster") from error
-            if any(change.host not in range(len(self.hosts)) for change in changes):
-                raise ValueError("no such host")
+            changes, alone = parts_from(message, len(self.hosts))
             self.amend(changes)
             self.roster.take_alone(alone)
 

@@ -14,6 +14,7 @@ BODY_BYTES = PACKET_BYTES - _TAG_BYTES - _HEADER.size
 _PIECE = struct.Struct("<IHH")  # the message's number, this piece's place in it, and how many it has
 WHOLE_BYTES = BODY_BYTES - _PIECE.size  # a longer message is cut in pieces
 _MAX_UNFINISHED = 1024
+STANDBY = 0xFFFF  # the index of a spare, which has none yet
 
 
 class Kind(IntEnum):
@@ -42,6 +43,8 @@ class Kind(IntEnum):
     SPARE = 22
     DROP = 23
     UNBLOCK = 24
+    RUMOURS = 25
+    STANDBY = 26
 
 
 class Packet(NamedTuple):

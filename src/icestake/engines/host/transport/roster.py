@@ -1,4 +1,4 @@
-"""The changes that an operator has made to the hosts file's members: hosts retired, and places taken by new machines.
+"""The changes to the hosts file's members: hosts retired, and places taken by new machines.
 
 The set of changes only grows, so hosts agree on it by uniting what they hear. It is kept both in the run and beside
 the votes, since either folder may be lost.
@@ -7,6 +7,7 @@ the votes, since either folder may be lost.
 import hashlib
 import json
 import logging
+import zlib
 from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
 from contextlib import suppress
@@ -44,6 +45,17 @@ def changes_from(rows: Iterable[Sequence[Any]]) -> frozenset[Change]:
     return frozenset(Change._make(kind(field) for kind, field in zip(kinds, row, strict=True)) for row in rows)
 
 
+def parts_from(message: bytes, hosts: int) -> tuple[frozenset[Change], frozenset[Change]]:
+    """Undoes `Roster.to_bytes`. Raises `ValueError` if it is malformed."""
+    try:
+        changes, alone = map(changes_from, json.loads(zlib.decompress(message)))
+    except TypeError as error:
+        raise ValueError("malformed roster") from error
+    if any(change.host not in range(hosts) for change in changes):
+        raise ValueError("no such host")
+    return changes, alone
+
+
 def _latest(changes: Iterable[Change]) -> dict[int, Change]:
     return {change.host: change for change in sorted(changes)}
 
@@ -70,6 +82,11 @@ class Members:
         rehoming = sharing | {change.host for change in changes if change.is_retired}
         self.view = view_of(change for change in changes if change.host in rehoming)
 
+    def former(self, host: int) -> Address:
+        """Where the host ran before its last move."""
+        moves = sorted(each for each in self.changes if each.host == host and each.listing == self.listing)
+        return Address(*moves[-2][3:6]) if len(moves) > 1 else self.listed[host]
+
     def ousted_by(self, changes: Iterable[Change]) -> set[tuple[int, str]]:
         """The hosts whose places these changes take from a machine, each with that machine's name."""
         by_turn = {change[:2]: change for change in sorted(self.changes)}
@@ -88,6 +105,7 @@ class Roster:
         self.changes = self.agreed = frozenset[Change]()  # every member is known to have taken those that are agreed
         self.alone = frozenset[Change]()  # agreed changes that left their old machines nobody to keep a copy
         self._paths, self._index = [folder / FILE for folder in folders], index
+        self._tenure = frozenset[Change]()  # that gave this machine the place, once it has run the stakes
         self._is_failing = False
         for path in self._paths:
             with suppress(OSError, ValueError, TypeError, KeyError, AttributeError):
@@ -96,10 +114,26 @@ class Roster:
                     self.changes |= changes_from(saved["changes"])
                     self.agreed = max(self.agreed, changes_from(saved["agreed"]), key=len)
                     self.alone |= changes_from(saved["alone"])
+                    self._tenure |= changes_from(saved.get("tenure", ()))
 
     @property
     def retired(self) -> frozenset[int]:
         return _retired(self.changes)
+
+    @property
+    def has_had_tenure(self) -> bool:
+        """Whether the lease of any earlier machine in this host's place is known to have ended."""
+        own = [change for change in self.changes if change.host == self._index]
+        return not own or max(own) in self._tenure
+
+    def note_tenure(self) -> None:
+        if not self.has_had_tenure:
+            self._tenure = frozenset([_latest(self.changes)[self._index]])
+            self._save(self.changes)
+
+    def to_bytes(self) -> bytes:
+        """What other hosts are told."""
+        return zlib.compress(json.dumps([sorted(self.changes), sorted(self.alone)]).encode())
 
     def next_generation(self, host: int) -> int:
         return 1 + max((change.generation for change in self.changes if change.host == host), default=0)
@@ -135,7 +169,7 @@ class Roster:
 
     def _save(self, changes: frozenset[Change]) -> bool:
         state = {"retired": sorted(_retired(changes)), "changes": sorted(changes), "agreed": sorted(self.agreed)}
-        state["alone"] = sorted(self.alone)
+        state |= {"alone": sorted(self.alone), "tenure": sorted(self._tenure)}
         content, errors = json.dumps(state | {"checksum": view_of(state.items())}).encode(), []
         for path in self._paths:
             try:

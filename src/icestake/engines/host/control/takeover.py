@@ -1,0 +1,126 @@
+"""The hosts' side of a takeover. The first host that runs its stakes gives silent hosts' places to waiting spares.
+
+Two hosts may both believe that they are the first, and the silent one may only be paused or cut off. Neither matters
+for safety, which rests on the `Lease` alone. But a machine that is ousted takes its copies with it. So spares are used
+only while the machines that are missing are no more than an acknowledged reading outlives: two, or one rack.
+"""
+
+import logging
+import math
+from collections.abc import Callable
+from contextlib import suppress
+from typing import NamedTuple
+
+import numpy as np
+
+from icestake.engines.host.addresses import Address, group
+from icestake.engines.host.transport.lease import Lease
+from icestake.engines.host.transport.majority import Majority, State, is_majority
+from icestake.engines.host.transport.network import Network
+from icestake.engines.host.transport.packets import Kind, Packet
+from icestake.engines.host.transport.roster import Change, Members
+from icestake.engines.host.transport.standby import ANSWER, OFFER_EVERY_S, Offer
+from icestake.errors import UserError
+
+log = logging.getLogger(__name__)
+
+DEAD_S = 10.0  # a host that is run again at once on its own disk is back in less
+_TOGETHER_S = 2.0  # hosts that fell silent within this are replaced in one change
+_READY_S = 5 * OFFER_EVERY_S
+_LOOK_EVERY_S = 0.2
+_MOST_SPARES = 4096
+
+
+class _Spare(NamedTuple):
+    packet: tuple[int, int]  # the life and sequence of its newest offer
+    heard_s: float
+
+
+class Takeovers:
+    def __init__(self, network: Network, majority: Majority, lease: Lease, is_open: Callable[[], bool]) -> None:
+        """No host counts as silent while the run is not open."""
+        self._network, self._majority, self._lease, self._is_open = network, majority, lease, is_open
+        self._spares: dict[Address, _Spare] = {}
+        self._watching_s, self._due_s, self._chooser = network.clock(), -math.inf, 0
+        self._is_wary = False
+        network.on_spare = self._offered
+
+    @property
+    def ready(self) -> int:
+        """How many spares wait. Only the host that chooses hears them all."""
+        return len(self._spares) * (self._chooser == self._network.index)
+
+    @property
+    def state(self) -> int:
+        """Its bits of `State`, and those of the lease."""
+        return State.SPARES * min(self.ready, 127) | State.WARY * self._is_wary | self._lease.state
+
+    def work(self) -> None:
+        network, majority = self._network, self._majority
+        self._lease.work()
+        if (now_s := network.clock()) < self._due_s:
+            return
+        self._due_s = now_s + _LOOK_EVERY_S
+        if self._spares:
+            taken = {each[:2] for host, each in enumerate(network.hosts) if host not in network.retired}
+            fresh = (each for each in self._spares.items() if now_s - each[1].heard_s < _READY_S)
+            self._spares = {address: spare for address, spare in fresh if address[:2] not in taken}
+        may_choose = (now_s - majority.last_s < self._lease.span_s) & (majority.states & State.STOPPED == 0)
+        may_choose[network.index], may_choose[list(network.retired)] = self._lease.is_held(), False
+        self._chooser = int(np.argmax(may_choose))
+        self._is_wary = False
+        if not (may_choose[network.index] and self._is_open()):
+            self._watching_s = now_s
+        elif self.ready:
+            self._take_over()
+
+    def _take_over(self) -> None:
+        """A silence counts only as far as word of most machines has come since, so this host's own proves nothing."""
+        network, majority = self._network, self._majority
+        silent_s = self._lease.word_s - np.maximum(majority.last_s, self._watching_s)
+        silent_s[[network.index, *network.retired]] = 0
+        if silent_s.max() < DEAD_S or not majority.has_outwaited:
+            return
+        self._is_wary = not (self._leaves_a_copy() and self._outvotes_the_retired())
+        changes, dead = [], np.flatnonzero(silent_s >= DEAD_S - _TOGETHER_S).tolist()
+        for host in filter(majority.is_silent_to_all, dead * (not self._is_wary)):
+            if self._spares:
+                spare = min(self._spares, key=lambda each: (each.rack != network.hosts[host].rack, each))
+                del self._spares[spare]
+                log.warning("host %d (%s) is silent, so the spare at %s takes over", host, network.hosts[host], spare)
+                generation = network.roster.next_generation(host)
+                changes.append(Change(host, generation, False, *spare[:3], network.members.listing))
+        network.amend(changes)
+
+    def _leaves_a_copy(self) -> bool:
+        """Among three or four machines, a reading may have been acknowledged on two."""
+        network, majority = self._network, self._majority
+        others = set(range(len(network.hosts))) - network.retired - {network.index}
+        missing = {host: network.hosts[host] for host in others if majority.age_s(host) >= majority.lease_s}
+        refilling = [host for host in others - missing.keys() if majority.states[host] & State.REFILLING]
+        refilling += [network.index] * bool(majority.state & State.REFILLING)
+        missing |= {host: network.members.former(host) for host in refilling}
+        machines = group(network.hosts, network.retired)
+        is_shared = len({each.name for each in network.members.listed}) < 3
+        lost = len(missing if is_shared else {each.name for each in missing.values()})
+        racks = {network.hosts[hosts[0]].rack for hosts in machines}
+        return lost <= 1 + (len(machines) >= 5) or len({each.rack for each in missing.values()}) == 1 < len(racks)
+
+    def _outvotes_the_retired(self) -> bool:
+        """A host that never heard of a retirement could still get its lease from the retired."""
+        network, listed = self._network, self._network.members.listed
+        if (known := Members(listed, network.roster.agreed).retired) >= network.retired:
+            return True
+        heard = [host for host in range(len(listed)) if self._majority.age_s(host) < self._lease.span_s]
+        return is_majority(group(listed, known), {*heard, network.index} - network.retired)
+
+    def _offered(self, packet: Packet, source: tuple[str, int]) -> None:
+        network, now_s = self._network, self._network.clock()
+        with suppress(ValueError, TypeError, UserError):
+            address, answered_s = Offer.from_bytes(packet.body)
+            known, number = self._spares.get(address), (packet.life, packet.sequence)
+            is_fresh = packet.to_life == network.life and 0 <= now_s - answered_s < _READY_S
+            is_new = number > known.packet if known else len(self._spares) < _MOST_SPARES
+            if is_fresh and is_new and source[1] == address.port:
+                self._spares[address] = _Spare(number, min(now_s, answered_s + OFFER_EVERY_S))
+            network.answer_spare(packet, source, Kind.STANDBY, ANSWER.pack(now_s, self._chooser))
