@@ -6,10 +6,10 @@ from typing import Any
 
 import click
 
-from benchmarks.survey_work import hazards
+from benchmarks.survey_work import hazards, intervals
 from benchmarks.survey_work.seasons import season
 
-PARTS = {"hazards": (hazards, 0.08)}  # and the share of witnesses that each needs
+PARTS = {"hazards": (hazards, 0.08), "intervals": (intervals, 0.0)}  # and the share of witnesses that each needs
 
 
 @click.command()

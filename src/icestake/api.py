@@ -41,6 +41,7 @@ from icestake.world.settings import GroundFiles
 
 if TYPE_CHECKING:
     from icestake.field.plan import Plan
+    from icestake.field.report.figures import Figures
 
 __all__ = ["NoRouteError", "Run", "Snapshot", "UserError", "check", "load_scenario", "open_run", "plan", "simulate"]
 __all__ += ["withdraw_hazard"]
@@ -213,6 +214,22 @@ class Run:
     def seconds(self, time: Time | None = None) -> float:
         """Since the start. Text is read as `--at` reads it."""
         return survey_s(time, self.start, self.survey.present_s)
+
+    def figures(self, start: Time = 0, end: Time | None = None) -> "Figures":
+        """What a report says of that span, which by default is the whole record. Its `tables` are in Arrow."""
+        from icestake.field.report.figures import Figures
+
+        from_s, t_s = self.seconds(start), self.end_s if end is None else min(self.seconds(end), self.end_s)
+        if from_s >= t_s:
+            raise UserError(f"a report's span must begin before its end, which is at {self.survey.when(t_s)}")
+        return Figures(self.survey.at(t_s), from_s)
+
+    def report(self, out: Location, start: Time = 0, end: Time | None = None, *, title: str | None = None) -> Path:
+        """Writes `report.html` and `survey.gpkg` in that folder, as `icestake report` does. Returns the page's path."""
+        from icestake.field.report.folder import PAGE, write_report  # loads matplotlib
+
+        write_report(Path(out), self.figures(start, end), title, lambda _: None)
+        return Path(out) / PAGE
 
     def record_hazard(self, area: Area, note: str, at: Time, *, width_m: float = 0.0) -> str:
         """Saves a hazard that a crew marked `at` that time, and returns its id. Later snapshots have it.

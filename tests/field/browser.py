@@ -54,6 +54,12 @@ class Browser:
         self.call("Page.navigate", url=page.absolute().as_uri())
         self.wait()
 
+    def load(self, page: Path) -> None:
+        """One that has no script."""
+        self.call("Page.navigate", url=page.absolute().as_uri())
+        while not self.run("location.protocol === 'file:' && document.readyState === 'complete'"):
+            time.sleep(0.02)
+
     def wait(self) -> None:
         deadline = time.monotonic() + 120
         while not self.run("document.getElementById('time')?.textContent"):

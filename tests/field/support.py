@@ -22,15 +22,22 @@ def write(
     seed=1,
     planted_s=0,
     means=None,
+    errors_m=None,
     **settings,
 ):
-    """`track(hour)` is where the stakes are, and `runs(hour)` which of them publish and range, every `every_h`."""
+    """`track(hour)` is where the stakes are, and `runs(hour)` which of them publish and range, every `every_h`.
+
+    `errors_m(hour)` are those of their points, in place of fresh ones for each estimate.
+    """
     rng, xy = np.random.default_rng(seed), track(0)
     times_s, zeros = np.arange(every_h / 2, hours, every_h) * HOUR_S, np.zeros(len(xy))
     running = np.array([np.broadcast_to(runs(t_s / HOUR_S), len(xy)) for t_s in times_s])
     published = []
     for t_s, rows in zip(times_s, running, strict=True):
         own = staged.estimates(track(t_s / HOUR_S), rng, t_s)
+        if errors_m:
+            x, y = (track(t_s / HOUR_S) + errors_m(t_s / HOUR_S)).T
+            own = replace(own, x=x, y=y, ellipses=np.column_stack([x, y, own.ellipses[:, 2:]]))
         published += [replace(own, growth_m_per_s=own.growth_m_per_s / 10).take(rows)] * bool(rows.any())
     links = staged.readings(lambda t_s: track(t_s / HOUR_S), times_s, rng, heard=0.95)
     link, time = links.link_of(np.arange(len(links.t_s))), np.searchsorted(times_s, links.t_s)

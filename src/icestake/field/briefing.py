@@ -63,7 +63,7 @@ def changes(then: Moment, now: Moment) -> Data:
     }
 
 
-def _place(point: shapely.Point, survey: Survey) -> Data:
+def place_of(point: shapely.Point, survey: Survey) -> Data:
     degrees = degree_columns(np.array([point]), survey.crs, survey.box)
     return {"x": round(point.x, 1), "y": round(point.y, 1)} | {name: each.item() for name, each in degrees.items()}
 
@@ -79,7 +79,7 @@ def hazard_rows(moment: Moment) -> list[Data]:
 
 
 def hazard_text(row: Data) -> str:
-    where = f"closes {row['hectares']:,.2f} ha at {_place_text(row['at'])}"
+    where = f"closes {row['hectares']:,.2f} ha at {place_text(row['at'])}"
     return f"{row['id']}{' (new)' * row.get('new', False)} {where}; seen {row['seen']}: {row['note']!r}"
 
 
@@ -94,7 +94,7 @@ def _crevasses(then: Moment, now: Moment, ground: Ground) -> list[Data]:
             change = "new" if old is None else "growing" if is_wider or crevasse.state == "opening" else crevasse.state
             facts = crevasse_facts(crevasse, now.survey)
             facts |= {"change": change, "earlier_opening_m": round(old.opening_m.value, 3) if old else None}
-            at = _place(crevasse.line.interpolate(0.5, normalized=True), now.survey)
+            at = place_of(crevasse.line.interpolate(0.5, normalized=True), now.survey)
             rows.append(facts | {"opened_by": opened_by, "at": at})
     return sorted(rows, key=lambda row: (not row["opened_by"], row["change"] != "new", -row["rate_m_per_day"]))
 
@@ -123,7 +123,7 @@ def _pieces(area: shapely.Geometry) -> list[shapely.Polygon]:
 
 def _extent(piece: shapely.Polygon, survey: Survey) -> Data:
     hectares = round(piece.area / survey.map_scale**2 / 1e4, 2)
-    return {"hectares": hectares, "at": _place(piece.representative_point(), survey)}
+    return {"hectares": hectares, "at": place_of(piece.representative_point(), survey)}
 
 
 def possible_gaps(ground: Ground, range_m: float) -> list[shapely.Polygon]:
@@ -199,9 +199,9 @@ def _visits(then: Moment, now: Moment, earlier: Ground, ground: Ground) -> list[
             visit |= {"new": len(np.setdiff1d(rows, before[cause])), "at": None, "nearest_clear": None}
             if np.isfinite(middle := xy[rows].mean(axis=0)).all():
                 point = shapely.Point(xy[rows[np.hypot(*(xy[rows] - middle).T).argmin()]])
-                visit["at"] = _place(point, survey)
+                visit["at"] = place_of(point, survey)
                 if not walkable.is_empty:
-                    visit["nearest_clear"] = _place(
+                    visit["nearest_clear"] = place_of(
                         shapely.get_point(shapely.shortest_line(point, walkable), 1), survey
                     )
             own.append(visit)
@@ -245,7 +245,7 @@ def _first(lines: list[str], count: int = _SHOWN, indent: str = "") -> Iterator[
         yield f"{indent}and {len(lines) - count:,} more, which --json lists"
 
 
-def _place_text(place: Data) -> str:
+def place_text(place: Data) -> str:
     """In a form that `route` takes."""
     if "lat" not in place:
         return f"{place['x']:.0f},{place['y']:.0f}"
@@ -260,19 +260,19 @@ def _crevasse_text(row: Data) -> str:
     remarks = [rate, unmeasured_text(row["unmeasured_s"])]
     remarks += [f"OPEN TO ROUTES by inspection {name}" for name in row["opened_by"]]
     return (
-        f"{row['id']} ({change}) at {_place_text(row['at'])}: opened {row['opening_m']:.2f} m "
+        f"{row['id']} ({change}) at {place_text(row['at'])}: opened {row['opening_m']:.2f} m "
         f"({row['opening_low_m']:.2f} to {row['opening_high_m']:.2f}){was}; {'; '.join(filter(None, remarks))}"
     )
 
 
 def _gap_text(row: Data) -> str:
-    where = f"{' (new)' * row['new']} at {_place_text(row['at'])}"
+    where = f"{' (new)' * row['new']} at {place_text(row['at'])}"
     return f"a possible gap{where}: links have grown or torn over {row['hectares']:,.2f} ha; no width is measured"
 
 
 def _loss_text(row: Data) -> str:
     causes = " and ".join(_LOSSES[cause] for cause in row["causes"])
-    return f"{row['hectares']:,.2f} ha lost at {_place_text(row['at'])}, to {causes}"
+    return f"{row['hectares']:,.2f} ha lost at {place_text(row['at'])}, to {causes}"
 
 
 def _visit_lines(visits: list[Data]) -> Iterator[str]:
@@ -288,7 +288,7 @@ def _visit_text(visit: Data) -> str:
     text = ", ".join(map(repr, names[:_NAMED])) + f" and {len(names) - _NAMED:,} more" * (len(names) > _NAMED)
     if not (at := visit["at"]):
         return f"{text}: never placed"
-    text += f" at {_place_text(at)}"
+    text += f" at {place_text(at)}"
     if (clear := visit["nearest_clear"]) and (away_m := np.hypot(clear["x"] - at["x"], clear["y"] - at["y"])) >= 1:
-        text += f"; routes end {away_m:,.0f} m short, at {_place_text(clear)}"
+        text += f"; routes end {away_m:,.0f} m short, at {place_text(clear)}"
     return text

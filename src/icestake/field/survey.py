@@ -457,9 +457,9 @@ class Moment:
 
     @cached_property
     def seen(self) -> list[Seen]:
-        """The hazards that crews had recorded, each with the ground that it closes. The present has them all."""
-        survey = self.survey
-        known = [each for each in survey.recorded.all_standing() if min(each.t_s, survey.sure_s) <= self.t_s]
+        """The hazards that crews had recorded, each with the ground that it closes. The newest news has all."""
+        survey, newest_s = self.survey, min(self.survey.sure_s, self.survey.latest_s)
+        known = [each for each in survey.recorded.all_standing() if min(each.t_s, newest_s) <= self.t_s]
         trails = [self._trail_from(min(each.t_s, self.t_s)) for each in known]
         return [
             each._replace(area=survey.rides.closed_by(each, trail, self.stakes))
@@ -676,4 +676,5 @@ def sensitivity_text(slowest_m_per_day: float | None) -> str:
     """So that finding no crevasse is not taken for more than it is."""
     if slowest_m_per_day is None:
         return "Only a sudden, wide opening could show: most links lack two days of readings, or recent ones."
-    return f"These readings show a 300 m crevasse from about {float(f'{100 * slowest_m_per_day:.1g}'):,.0f} cm/day."
+    cm_per_day = float(f"{100 * slowest_m_per_day:.1g}")
+    return f"Any crevasse of 300 m would be found from about {cm_per_day:,.0f} cm/day of opening."

@@ -338,10 +338,16 @@ class Inventory:
                 return step_s
         return t_s
 
-    def _described(self, stock: Stock, history_points: int) -> _Listing:
-        _, t_s, xy, known_xy, _ = stock.searches[-1]
+    def gauges(self, t_s: float) -> tuple[list[Entry], Callable[[Entry], Gauge]]:
+        """The crevasses in the order of `at`, and what gives the gauge that measures each."""
+        entries, gauges_of = self._gauges(self._stock_at(float(t_s)))
+        return entries, lambda entry: (own := gauges_of(entry))[_widest([each.total_m(t_s) for each in own])]
+
+    def _gauges(self, stock: Stock) -> tuple[list[Entry], Callable[[Entry], list[Gauge]]]:
+        """An entry has one for each of its stretches."""
+        _, t_s, _, known_xy, _ = stock.searches[-1]
         if not stock.entries:
-            return _Listing([], xy, [])
+            return [], lambda _: []
         ranging = self._ranging_at(t_s)
         places = {search.t_s: search.xy for search in stock.searches}
         cuts, _, steps = find_cuts(ranging, t_s, known_xy, self._range_m)
@@ -349,14 +355,22 @@ class Inventory:
         left = [each for each, _ in events(ranging._replace(steps=steps), t_s, known_xy, self._range_m, slack_s=1.0)]
         entries = [each.in_hindsight(cuts) for each in stock.entries]
 
-        def describe(entry: Entry) -> _Measures:
+        def gauges_of(entry: Entry) -> list[Gauge]:
             is_sure = not entry.sightings[0].is_suspected
             own = [each for each in entry.sightings if not (is_sure and each.is_suspected)]
             others = [other.sightings[0] for other in entries if other is not entry]
             others = [each for each in others if not (is_sure and each.is_suspected)]
-            gauges = [_gauge(sighting, others, ranging, cuts, left, places, entry.jumps) for sighting in own]
+            return [_gauge(sighting, others, ranging, cuts, left, places, entry.jumps) for sighting in own]
+
+        return entries, gauges_of
+
+    def _described(self, stock: Stock, history_points: int) -> _Listing:
+        (_, t_s, xy, *_), (entries, gauges_of) = stock.searches[-1], self._gauges(stock)
+
+        def describe(entry: Entry) -> _Measures:
+            gauges = gauges_of(entry)
             measured = [(gauge.total_m(t_s), gauge.rate_m_per_day(t_s) or gauge.any_rate) for gauge in gauges]
-            widest = int(np.argmax([measured[0][0].value, *(total.low for total, _ in measured[1:])]))
+            widest = _widest([total for total, _ in measured])
             (opening_m, m_per_day), gauge = measured[widest], gauges[widest]
             times_s = np.linspace(gauge.first_s, t_s, history_points + 1)[1:-1].round().tolist()
             history = [*((then_s, gauge.total_m(then_s)) for then_s in times_s), (t_s, opening_m)]
@@ -366,6 +380,11 @@ class Inventory:
             return _Measures(_state(entry, measured, m_per_day, t_s), history[-1][1], m_per_day, history, *more)
 
         return _Listing(entries, xy, on_cores(describe, entries, _MEASURE_S * (history_points + 4)))
+
+
+def _widest(totals_m: list[Interval]) -> int:
+    """The first stretch is the clearest, so another counts only if it is surely wider."""
+    return int(np.argmax([totals_m[0].value, *(total.low for total in totals_m[1:])]))
 
 
 def _numbered(stock: Stock) -> Stock:

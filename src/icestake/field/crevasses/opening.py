@@ -11,8 +11,9 @@ import shapely
 from icestake.field.crevasses.jerks import Jerk, without_jerks
 from icestake.field.crevasses.legs import Span, legs_between, moves_across
 from icestake.field.crevasses.neighbours import whole_parting
-from icestake.field.crevasses.opening_rate import Gape, links_on, measure
+from icestake.field.crevasses.opening_rate import Gape, Links, links_on, measure
 from icestake.field.crevasses.parts import Parts
+from icestake.field.crevasses.tips import length_m
 from icestake.field.links.rates import Ranging, gains_since
 from icestake.field.links.steps import Steps
 from icestake.stake.ports import DAY_S
@@ -200,6 +201,29 @@ class Gauge:
         """None unless recent readings give one."""
         return self._last_rate if t_s - self.last_s <= OUT_OF_DATE_S + self._near_s else None
 
+    def rate_around(self, t_s: float, least_s: float = 0.0) -> Interval | None:
+        """The mean over about three days to either side, or `least_s`, in the same holes. None if those give none."""
+        near_s = max(self._near_s, least_s)
+        legs = [leg for leg in legs_between(self._moves, self.first_s, self.last_s) if leg[0] <= t_s <= leg[1]]
+        if not legs or self._crossing(lines := self._lines(t_s, near_s, self._within(*legs[0]))).sum() < 2:
+            return None
+        rate = self._measured(self._where(t_s), lines.m_per_day, lines.rate_variance)
+        return None if _says_nothing(rate, self._fastest_m_per_day / 2) else self._interval(rate)
+
+    def length_m(self) -> Interval | None:
+        """In x and y, from its longest time between the same holes. None if it opened at once, or was not measured."""
+        legs = legs_between(self._moves, self.first_s, self.last_s)
+        if self._jump or not legs:
+            return None
+        from_s, to_s = max(legs, key=lambda leg: leg[1] - leg[0])
+        first, last = (self._levels(each, self._within(from_s, to_s)) for each in (from_s, to_s))
+        if (self._crossing(first) & self._crossing(last)).sum() < _LEAST_LINKS:
+            return None
+        xy, variance = (self._where(from_s) + self._where(to_s)) / 2, first.length_variance + last.length_variance
+        return Interval(
+            *length_m(self._banks, self._links_of(xy, last.length_m - first.length_m, variance), self._others)
+        )
+
     @property
     def any_rate(self) -> Interval:
         return Interval(0.0, -self._fastest_m_per_day, self._fastest_m_per_day)
@@ -259,20 +283,27 @@ class Gauge:
         any_sigma = self._fastest_m_per_day / 2
         return None if (self._jump and rate.sigma > any_sigma) or _says_nothing(rate, any_sigma) else rate
 
-    def _measured(self, xy: np.ndarray, change: np.ndarray, variance: np.ndarray) -> Gape:
+    def _links_of(self, xy: np.ndarray, change: np.ndarray, variance: np.ndarray) -> Links:
         sigma = np.sqrt(variance + _DIRECTION_ERROR**2 * np.nanmean(change**2))
-        links = links_on(self._banks, xy, self._links.a, self._links.b, change, sigma)
+        return links_on(self._banks, xy, self._links.a, self._links.b, change, sigma)
+
+    def _measured(self, xy: np.ndarray, change: np.ndarray, variance: np.ndarray) -> Gape:
+        links = self._links_of(xy, change, variance)
         gape = measure(self._banks, links, self._others)
         if gape.grain < _GRAINY and not self._hidden:  # a line in a field of gaps barely stands out, so it is faint
             return gape
         more = min(whole_parting(self._banks, links) - gape.opening, _MOST_MORE * gape.opening)
         return gape._replace(more=max(more, 0.0))
 
-    def _change(self, from_s: float, to_s: float) -> Gape:
-        """Within one leg. It is taken in halves, if shear has meanwhile replaced the links across it."""
+    def _within(self, from_s: float, to_s: float) -> np.ndarray:
+        """A mask of the readings of the leg that holds this span."""
         before_s = max((end_s for _, end_s in self._moves if end_s <= from_s), default=-np.inf)
         after_s = min((start_s for start_s, _ in self._moves if start_s >= to_s), default=np.inf)
-        is_own = (before_s <= self._links.t_s) & (self._links.t_s <= after_s)
+        return (before_s <= self._links.t_s) & (self._links.t_s <= after_s)
+
+    def _change(self, from_s: float, to_s: float) -> Gape:
+        """Within one leg. It is taken in halves, if shear has meanwhile replaced the links across it."""
+        is_own = self._within(from_s, to_s)
         first, last = self._levels(from_s, is_own), self._levels(to_s, is_own)
         at_first, at_last = self._crossing(first), self._crossing(last)
         both, is_long = (at_first & at_last).sum(), to_s - from_s > self._near_s

@@ -9,7 +9,7 @@ import pyogrio
 
 from icestake.errors import UserError
 
-GEOJSON_NAME = "icestake"
+GEOJSON_NAME, STYLES_TABLE = "icestake", "layer_styles"
 _MARKS = {".gpx": 'creator="icestake"', ".geojson": f'"name": "{GEOJSON_NAME}"'}
 _OPTIONAL = {"fid", "geom", "lon", "lat", "longitude", "latitude"}  # columns that the format or the survey's CRS adds
 _HEAD_BYTES = 4096
@@ -54,7 +54,7 @@ def _other_layers(path: Path, layers: Mapping[str, Sequence[str]]) -> list[str]:
             for name, description in file.execute("SELECT table_name, description FROM gpkg_contents").fetchall():
                 held = description_of(row[0] for row in file.execute("SELECT name FROM pragma_table_info(?)", [name]))
                 if held != description and not (name in layers and held == description_of(layers[name])):
-                    others.append(name)
+                    others += [name] * (name != STYLES_TABLE)  # those are carried over
     except sqlite3.Error as error:
         raise UserError(f"{path} is no sound GeoPackage ({error}); remove it, or choose another --out") from error
     return others

@@ -2,8 +2,9 @@
 
 import os
 import re
+import sqlite3
 import tempfile
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
@@ -19,6 +20,7 @@ from icestake.errors import UserError
 from icestake.field.gis.coordinates import Box, require_crs, to_degrees
 from icestake.field.gis.earlier import GEOJSON_NAME, description_of, refuse_others_work
 from icestake.field.gis.globe import on_globe
+from icestake.field.gis.styles import add_styles
 from icestake.field.shapes import densified
 from icestake.files import put_in_place
 from icestake.storage.csv_file import write_csv
@@ -62,7 +64,7 @@ def replacing(path: Path) -> Iterator[Path]:
                         "close it there (or open and close it), or choose another --out"
                     )
             put_in_place(scratch, target)
-    except (OSError, pyogrio.errors.DataSourceError, pyogrio.errors.DataLayerError) as error:
+    except (OSError, sqlite3.Error, pyogrio.errors.DataSourceError, pyogrio.errors.DataLayerError) as error:
         raise UserError(f"cannot write {path}: {getattr(error, 'strerror', None) or error}") from error
 
 
@@ -73,8 +75,10 @@ def write_table(path: Path, table: pa.Table) -> None:
         write_csv(table, scratch)
 
 
-def write_layers(path: Path, layers: Sequence[Layer], crs: str | None, box: Box) -> None:
-    """A CSV file takes the first layer's table alone."""
+def write_layers(
+    path: Path, layers: Sequence[Layer], crs: str | None, box: Box, styles: Mapping[str, str] = {}
+) -> None:
+    """A CSV file takes the first layer's table alone. Only a GeoPackage takes `styles`, in QML by layer."""
     suffix = check_destination(path, SUFFIXES, crs)
     if suffix == ".csv":
         return write_table(path, layers[0].table)
@@ -83,6 +87,7 @@ def write_layers(path: Path, layers: Sequence[Layer], crs: str | None, box: Box)
         if suffix == ".gpkg":
             for layer in layers:
                 _write_ogr(scratch, layer, "GPKG", crs, {"DESCRIPTION": description_of(layer.table.column_names)})
+            add_styles(scratch, styles, path)
         elif suffix == ".geojson" and crs is not None:
             merged = _merged(layers, crs, box)
             options = {"COORDINATE_PRECISION": "8", "DESCRIPTION": description_of(merged.table.column_names)}

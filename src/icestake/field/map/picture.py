@@ -13,6 +13,7 @@ from matplotlib.colors import to_rgba
 from matplotlib.figure import Figure
 from matplotlib.lines import Line2D
 from matplotlib.patches import Patch, Rectangle
+from matplotlib.ticker import MaxNLocator
 from mpl_toolkits.axes_grid1.anchored_artists import AnchoredSizeBar
 from scipy.spatial import cKDTree
 from shapely.plotting import patch_from_polygon
@@ -63,18 +64,16 @@ def write_picture(path: Path, frame: Frame, truth: np.ndarray | None) -> None:
         _panel(figure, _CLOSE_UP, scene, centre, (side_m, side_m))
         main.add_patch(Rectangle(tuple(centre - side_m / 2), side_m, side_m, fill=False, ec=COLOURS["ink"], zorder=9))
     summary = f"{moment.usable.sum():,} of {moment.planted:,} stakes usable, {ground.clear_km2:,.2f} km² clear"
-    _finish(path, figure, f"{survey.name} at {time_text(moment.t_s)}", summary, _legend(scene))
+    _finish(path, figure, f"{survey.name} at {survey.when(moment.t_s)}", summary, _legend(scene))
 
 
 def write_ground_picture(path: Path, ground: Ground, name: str, summary: str, at: tuple[float, float]) -> None:
     """A handheld's map, which has zones and hazards but no stakes."""
     figure, (x0, y0, x1, y1) = Figure(_SIZE_IN, _DPI), ground_bounds(ground, at)
-    axes, _ = _ground_panel(figure, _MAIN, ground, np.array([x0 + x1, y0 + y1]) / 2, (x1 - x0, y1 - y0))
+    axes, _ = ground_panel(figure, _MAIN, ground, np.array([x0 + x1, y0 + y1]) / 2, (x1 - x0, y1 - y0))
     here = axes.plot(*at, "o", ms=8, c=COLOURS["ink"], mec="white", label="the handheld")
-    barred = [
-        Patch(fc=_HAZARD_FILLS[kind], label=KINDS[kind]) for kind in ("crevasse", "vanished") if ground.of_kind(kind)
-    ]
-    _finish(path, figure, f"{name} at {time_text(ground.t_s)}", summary, [*_ground_legend(ground), *barred, *here])
+    barred = bar_legend(ground)
+    _finish(path, figure, f"{name} at {time_text(ground.t_s)}", summary, [*ground_legend(ground), *barred, *here])
 
 
 def _finish(path: Path, figure: Figure, title: str, summary: str, legend: list[Patch | Line2D]) -> None:
@@ -92,30 +91,57 @@ def _finish(path: Path, figure: Figure, title: str, summary: str, legend: list[P
         figure.savefig(scratch)
 
 
-def _ground_panel(
+def ground_panel(
     figure: Figure,
     place: tuple[float, float, float, float],
     ground: Ground,
     centre: np.ndarray,
     size_m: Sequence[float],
+    is_plain: bool = False,
 ) -> tuple[Axes, float]:
-    """Also gives its points to the metre."""
-    axes = figure.add_axes(place, xticks=[], yticks=[])
-    size_pt = 72 * np.multiply(place[2:], _SIZE_IN)
+    """Also gives its points to the metre. A plain one has no zones, but only the outline."""
+    axes = figure.add_axes(place)
+    size_pt = 72 * np.multiply(place[2:], figure.get_size_inches())
     pt_per_m = (size_pt / size_m).min()
     low, high = centre - size_pt / pt_per_m / 2, centre + size_pt / pt_per_m / 2
-    axes.add_patch(Rectangle(tuple(low), *(high - low), fc=COLOURS["uncertain"], ec=COLOURS["hatch"], hatch="//", lw=0))
+    if is_plain:
+        ground = Ground(ground.t_s, ground.crs, ground.box, shapely.Polygon(), outline=ground.outline)
+    else:
+        hatched = {"fc": COLOURS["uncertain"], "ec": COLOURS["hatch"], "hatch": "//", "lw": 0}
+        axes.add_patch(Rectangle(tuple(low), *(high - low), **hatched))  # type: ignore[arg-type]
     _draw_ground(axes, ground)
     axes.set(xlim=(low[0], high[0]), ylim=(low[1], high[1]))
     axes.spines[:].set_color(COLOURS["lost"])
     _scale_bar(axes, high[0] - low[0], pt_per_m)
+    _grid_marks(axes)
     return axes, pt_per_m
+
+
+def _grid_marks(axes: Axes) -> None:
+    """The survey's x along the top and its y down the right, inside the frame; and the way to grid north."""
+    halo = [patheffects.withStroke(linewidth=2, foreground="white")]
+    style = {"size": 7, "color": COLOURS["ink"], "path_effects": halo, "zorder": 11, "textcoords": "offset points"}
+    axes.set(xticks=[], yticks=[])
+    for axis, (low, high) in enumerate((axes.get_xlim(), axes.get_ylim())):
+        for at_m in MaxNLocator(4, steps=[1, 2, 5, 10]).tick_values(low, high):
+            if 0.1 < (share := (at_m - low) / (high - low)) < 0.9:
+                at, shift = ((1, share), (-6, 0)) if axis else ((share, 1), (0, -6))
+                place = {"ha": "right", "va": "center"} if axis else {"ha": "center", "va": "top"}
+                tick = {
+                    "arrowstyle": "-",
+                    "lw": 0.6,
+                    "shrinkA": 0,
+                    "shrinkB": 0,
+                    "relpos": (1, 0.5) if axis else (0.5, 1),
+                }
+                axes.annotate(f"{at_m:.0f}", at, shift, "axes fraction", arrowprops=tick, **(style | place))  # type: ignore[arg-type]
+    axes.annotate("↑\nN", (0, 1), (10, -5), "axes fraction", ha="center", va="top", **(style | {"size": 11}))  # type: ignore[arg-type]
 
 
 def _panel(
     figure: Figure, place: tuple[float, float, float, float], scene: _Scene, centre: np.ndarray, size_m: Sequence[float]
 ) -> Axes:
-    axes, pt_per_m = _ground_panel(figure, place, scene.frame.ground, centre, size_m)
+    axes, pt_per_m = ground_panel(figure, place, scene.frame.ground, centre, size_m)
     colours = np.array([to_rgba(COLOURS[name]) for name in STATES])[scene.states]
     x, y, a, b, theta = scene.lobes.T
     shown = np.maximum(a, b) * pt_per_m > 1
@@ -193,7 +219,7 @@ def _liveliest(scene: _Scene) -> np.ndarray:
     return xy[(np.minimum(np.minimum(*counts), 12) - np.hypot(*(xy - xy.mean(axis=0)).T) * 1e-6).argmax()]
 
 
-def _ground_legend(ground: Ground) -> list[Patch | Line2D]:
+def ground_legend(ground: Ground) -> list[Patch | Line2D]:
     handles: list[Patch | Line2D] = [
         Patch(fc=COLOURS["clear"], ec=COLOURS["border"], label="clear ground"),
         Patch(fc=COLOURS["uncertain"], ec=COLOURS["hatch"], hatch="///", label="uncertain zone"),
@@ -203,18 +229,21 @@ def _ground_legend(ground: Ground) -> list[Patch | Line2D]:
     if seen := ground.of_kind("hazard"):
         handles.append(Patch(fc=COLOURS["hazard"], label=f"hazards that crews saw: {len(seen):,}"))
     if ground.inspected:
-        until = time_text(min(each.until_s for each in ground.inspected))
-        handles.append(
-            Patch(fc="none", ec=COLOURS["inspected"], ls="--", label=f"found sound by a crew, until {until}")
-        )
+        left = time_text(3600 * ((min(each.until_s for each in ground.inspected) - ground.t_s) // 3600))
+        handles.append(Patch(fc="none", ec=COLOURS["inspected"], ls="--", label=f"found sound, for {left} more"))
     return handles
+
+
+def bar_legend(ground: Ground) -> list[Patch]:
+    kinds = [kind for kind in ("crevasse", "vanished") if ground.of_kind(kind)]
+    return [Patch(fc=_HAZARD_FILLS[kind], label=f"kept from {KINDS[kind]}") for kind in kinds]
 
 
 def _legend(scene: _Scene) -> list[Patch | Line2D]:
     moment = scene.frame.moment
     counts = np.bincount(moment.states, minlength=len(STATES))
     counts[STATES.index("lost")] += len(moment.unpublished)
-    handles = _ground_legend(scene.frame.ground)
+    handles = ground_legend(scene.frame.ground)
     for name, count in zip(STATES, counts, strict=True):
         handles.append(Line2D([], [], ls="", marker="o", ms=5, c=COLOURS[name], label=f"{_LABELS[name]}: {count:,}"))
     handles += [
