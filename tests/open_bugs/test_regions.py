@@ -1,11 +1,9 @@
 """Open bugs that put stakes outside their regions, or leave a move unnamed."""
 
-from icestake.world.scenario import load_scenario
 from tests.open_bugs.marks import expect_failure
 from tests.stake.bootstrap.test_neck import mirrored, spur_net
 from tests.stake.net import Net, grid
 from tests.stake.plots import Plot
-from tests.stake.surveys.test_awkward_ground import CASES
 from tests.stake.surveys.test_known_misses import block
 from tests.stake.surveys.test_stake_in_the_sim import judged
 
@@ -41,13 +39,6 @@ def test_a_spur_keeps_its_true_side_though_its_only_beacon_lies(request):
     assert all(map(net.run(30).covered, grid()))
     expect_failure(request, "one beacon is enough to drop the other lobe")
     assert all(map(net.covered, net.places.keys() - {"spur 3,2"}))
-
-
-def test_a_corner_that_blocked_paths_have_turned_misleads_nobody(tmp_path, request):
-    report = judged(load_scenario(CASES / "thin-dent" / "scenario.toml"), tmp_path)
-    assert report.scores.covered.mean(axis=1).min() >= 0.9 and report.scores.misleading.sum(axis=1).max() <= 1
-    expect_failure(request, "one stake's links all fit a place that is 11 m off")
-    assert report.promises["honest"].holds
 
 
 def test_regions_hold_in_a_district_whose_few_links_are_all_blocked(request):

@@ -156,6 +156,8 @@ def _remarks(now: "Snapshot", way: "LineString", stops: Sequence[object]) -> Ite
         yield f"Readings along the way are up to {_age_text(age_s)} old. A gap that has opened since may not show."
     else:
         yield "No range has been read along part of the way, so no gap would show there."
+    if weak := moment.weak_joint_text(way):
+        yield weak
     if silent := moment.silent_near(way):
         yield (
             f"The way passes {len(silent):,} silent stakes, unheard for up to {_age_text(silent.age_s.max())}, "

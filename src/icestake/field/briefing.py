@@ -32,6 +32,7 @@ CAUSES = {
     "silent": "hearing nothing",
     "lost": "without a place",
     "clock": "clock is wrong",
+    "unproven": "no mark has proven its receiver; take one with `icestake mark`",
 }
 _LOSSES = KINDS | {"gap": "a possible gap", "overdue": "overdue reports", "uncertain": "uncertain ground"}
 _SLIVER_M = 5.0  # half the width of what the drift of the ice and the wander of estimates add to every border
@@ -181,7 +182,7 @@ def _causes(moment: Moment, ground: Ground) -> dict[str, np.ndarray]:
     row_of, alarms = {name: row for row, name in enumerate(stakes.names)}, standing_alarms(survey.record, moment.t_s)
     rows["vanished"] = stakes.stake[moment.vanished & ~moment.overdue]
     rows["overdue"] = stakes.stake[moment.overdue & _are_unheard(moment)]
-    for kind in ("moved", "speed", "gps", "ranging", "clock"):
+    for kind in ("moved", "speed", "gps", "ranging", "clock", "unproven"):
         about = {row_of[alarm.about] for alarm in alarms if alarm.kind == kind and alarm.about in row_of}
         rows[kind] = np.array(sorted(about), int)
     return rows

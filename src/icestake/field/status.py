@@ -13,6 +13,7 @@ import numpy as np
 from icestake.cores import cores, forked_map
 from icestake.errors import UserError
 from icestake.field.present import behind_s, is_abandoned
+from icestake.field.unchecked import unproven_text
 from icestake.field.zones.hazard_files import damage_text, read_hazards
 from icestake.field.zones.inspections import read_inspections
 from icestake.field.zones.vouched import SILENT_ROUNDS, is_silent
@@ -194,6 +195,8 @@ def describe(status: Data) -> str:
     if unable := status["unable"]:
         lines.append(f"{len(unable):,} stakes {UNABLE}")
     lines += [f"WARNING: {each}." for each in status["damaged_hazards"]]
+    if unproven := {each["about"] for each in status["alarms"] if each["kind"] == "unproven"}:
+        lines.append(unproven_text(len(unproven)))
     if status["stakes"]:
         lines += ["", *(f"{name:<12}{value}" for name, value in _rows(status))]
     return "\n".join(lines)

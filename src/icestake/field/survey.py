@@ -31,6 +31,7 @@ from icestake.field.places import TIGHT_M, longest_axis_m
 from icestake.field.plan.terrain import Terrain, read_terrain
 from icestake.field.present import behind_s, is_abandoned, present_s, sure_s
 from icestake.field.speed_bound import with_raised_bound
+from icestake.field.unchecked import unproven_text, weak_joint_text
 from icestake.field.zones.bars import Bar, Lifts, bars_over, link_bars, pockets
 from icestake.field.zones.broken_links import (
     cut_since_s,
@@ -654,12 +655,18 @@ class Moment:
     def readings_age_s(self, way: shapely.LineString) -> float:
         return readings_age_s(way, self.survey.links, self.places, self.t_s, self.survey.range_m)
 
+    def weak_joint_text(self, way: shapely.LineString) -> str:
+        survey = self.survey
+        return weak_joint_text(way, survey.links, self.places, survey.gps, self.t_s, survey.range_m)
+
     def caution(self, crevasses: Sequence[Crevasse]) -> str:
         """What goes with every route."""
         text = f"Open crevasses: {self.crevasse_count(crevasses)}. {sensitivity_text(self.slowest_shown)}"
         if self.survey.news and self.usable.any():
             age = time_text(60 * math.ceil((self.t_s - self.stakes.t_s[self.usable].min()) / 60))
             text += f" Usable stakes' reports are up to {age} old. An alarm raised since may not have arrived."
+        if unproven := {alarm.about for alarm in self._alarms if alarm.kind == "unproven"}:
+            text += f" {unproven_text(len(unproven))}"
         return text
 
     def crevasse_count(self, crevasses: Sequence[Crevasse]) -> str:

@@ -265,7 +265,7 @@ class Explanation(NamedTuple):
 
 class Alarm(NamedTuple):
     about: int  # a radio address, which may be the stake's own
-    kind: str  # gps, ranging, moved, clock, lost, cut or opening
+    kind: str  # gps, ranging, moved, clock, lost, cut, opening, speed, spares or unproven
     raised: bool  # or cleared
 
 

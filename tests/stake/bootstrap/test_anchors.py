@@ -9,7 +9,7 @@ from icestake.stake.bootstrap.baselines import HOST_ROUNDS
 from icestake.stake.core import particles
 from icestake.stake.gnss.beacons import VARIANCE
 from icestake.stake.gnss.fault_state import FIRMING_ROUNDS
-from icestake.stake.ports import Fix
+from icestake.stake.ports import DataSheet, Fix, RadioSheet
 from tests.stake.net import CORNERS, ROUND_S, Net, grid
 
 INNER = "1,1"
@@ -36,6 +36,21 @@ def test_two_first_baselines_give_no_side_and_no_lobes_until_a_third_has_had_tim
         assert counts[-1] != 2 or net.covered(INNER)
     assert counts[-1] == 1
     assert CHECK_ROUNDS <= counts.count(2) <= CHECK_ROUNDS + RESECT_ROUNDS
+
+
+def test_two_first_baselines_give_no_lobes_for_as_long_as_a_third_takes_on_a_scarce_radio():
+    net = Net(grid(), sheet=DataSheet(radio=RadioSheet(budget_bytes_per_hour=2250)))
+    anchors, truth = net.run(8 * CHECK_ROUNDS).stakes[INNER].anchors, net.places[INNER]
+
+    def resect(baselines, point, error, now_s, out):
+        for cloud, side in zip(out, (1, -1, 1, -1), strict=True):
+            cloud[:] = particles.draws(particles.OWN, 1)
+            cloud[0] = truth + 25 * side
+        return 0.0, 2
+
+    anchors._resect, anchors._first_resected = resect, math.inf
+    assert all(net.run(1).covered(INNER) for _ in range(3 * CHECK_ROUNDS))
+    assert len(anchors.images) == 2
 
 
 def test_two_first_baselines_that_are_longer_than_the_road_leave_images_that_hold_the_gps_stake():

@@ -12,7 +12,7 @@ from icestake.stake.bootstrap.local_frame import LocalFrame
 from icestake.stake.bootstrap.path_lengths import PX, PY, ROAD
 from icestake.stake.gnss.beacons import beacon_tag
 from icestake.stake.ports import Reading, address
-from icestake.stake.radio.neighbours import FLAGS, LINKS, Neighbours, tag_of
+from icestake.stake.radio.neighbours import FLAGS, HIDDEN, LINKS, Neighbours, tag_of
 from icestake.stake.radio.outbox import Outbox
 from icestake.stake.radio.range_list import MARK_BITS
 from tests.stake.net import BOX, MODEL, ROUND_S, SHEET, Net, grid
@@ -144,13 +144,13 @@ def test_a_patch_that_lies_folded_over_itself_is_not_kept(monkeypatch):
 
 
 @pytest.mark.parametrize(("blamed", "is_doubted"), [(1, False), (2, True)])
-def test_a_stake_on_few_links_doubts_its_place_beside_a_peer_with_two_of_its_few_blamed(blamed, is_doubted):
+def test_a_stake_on_few_links_doubts_its_link_to_a_peer_with_two_of_its_few_blamed(blamed, is_doubted):
     net = Net(grid(4, 58.0)).run(30)
     stake = net.stakes["1,0"]
-    peer, choice = stake.neighbours.peers[address("2,0")], stake.belief.choice
-    stake.neighbours.table[peer.slot, FLAGS] = LINKS * (stake.anchors.frame.links_of(peer) - blamed)
-    choice.update(30 * ROUND_S, True)
-    assert choice.held and (choice.rival_m2 > 2.0) == is_doubted
+    peer, table = stake.neighbours.peers[address("2,0")], stake.neighbours.table
+    table[peer.slot, FLAGS] = LINKS * (stake.anchors.frame.links_of(peer) - blamed)
+    stake.belief.update(30 * ROUND_S, True)
+    assert np.flatnonzero(table[:, HIDDEN] > 2.0).tolist() == [peer.slot] * is_doubted
 
 
 class NlosTip(Net):

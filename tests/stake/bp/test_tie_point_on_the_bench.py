@@ -1,7 +1,5 @@
 """What the other stakes hold as the tie point of a GPS stake that few links hold, or that has only just come back."""
 
-import pytest
-
 from icestake.stake.gnss.beacons import TIE_POINT, TIED, beacon_tag
 from icestake.stake.ports import address
 from tests.stake.net import Net, grid
@@ -15,14 +13,12 @@ def tie_point_held_by(net: Net, name: str) -> tuple[complex, float]:
     return beacons.clouds[slot, TIE_POINT, 0], beacons.table[slot, TIED]
 
 
-def test_a_gps_stake_on_one_link_still_counts(request):
+def test_a_gps_stake_on_one_link_still_counts():
     net = Net(grid())
     net.only[GPS] = {"1,1"}
     place, loose_m2 = tie_point_held_by(net.run(60), FAR)
     assert abs(place - net.places[GPS]) < 2.5 and loose_m2 < 3.0
     assert all(net.covered(name) for name in net.places)
-    reason = "one link cannot check a fix across it, and among four receivers that doubt closes the ground near it"
-    request.applymarker(pytest.mark.xfail(raises=AssertionError, strict=True, reason=reason))
     assert all(net.is_open(name) for name in net.places)
 
 

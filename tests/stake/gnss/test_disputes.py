@@ -4,7 +4,7 @@ import pytest
 
 from icestake.stake.checkpoint import KeptDispute
 from icestake.stake.gnss.beacons import Beacons
-from icestake.stake.gnss.disputes import LAPSE_ROUNDS, PASSED_ON, RECORD, Disputes
+from icestake.stake.gnss.disputes import LAPSE_ROUNDS, PASSED_ON, RECORD, UNSETTLED, Claim, Disputes
 from icestake.stake.gnss.fault_state import FaultState
 from icestake.stake.gnss.verdict import SOUND, Verdict
 from icestake.stake.model import model_of
@@ -105,3 +105,10 @@ def test_only_a_live_receiver_starts_a_dispute(monkeypatch, is_dead):
     net.run(15)
     monkeypatch.setattr(FaultState, "judge", lambda self, *_: setattr(self, "verdict", NEAR))
     assert bool(net.run(8).stakes["2,2"].anchors.disputes.offset_m) != is_dead
+
+
+def test_a_disagreement_among_unproven_receivers_leaves_the_ground_of_proven_ones_open():
+    net = Net(grid()).run(25)
+    net.stakes["1,1"].anchors.disputes.hear(Claim(12345, 25, UNSETTLED, 40.0).pack())
+    net.run(6)
+    assert all(each.anchors.disputes.flood and net.is_open(name) for name, each in net.stakes.items())

@@ -2,8 +2,10 @@
 
 import numpy as np
 import pytest
+from click.testing import CliRunner
 
 from benchmarks.receivers import named
+from icestake.cli import main
 from icestake.stake.gnss.mark_check import MarkCheck
 from icestake.stake.gnss.receiver import Receiver
 from icestake.stake.model import model_of
@@ -15,6 +17,7 @@ from tests.stake.plots import Plot
 from tests.stake.publish.test_bent_traverses import bent_traverse
 from tests.stake.surveys.test_stake_in_the_sim import judged
 
+ROUTE = ["route", "--from", "s5", "--to", "s10"]
 ALL = {"all": True}
 UNMARKED = {"mark_sigma_m": 1000.0}  # such a mark neither proves nor refutes anything
 MARKED_OR_NOT = pytest.mark.parametrize("gps", [{}, UNMARKED], ids=["marked", "unmarked"])
@@ -165,3 +168,17 @@ def test_a_survey_recovers_in_time_from_a_wipe_after_the_ice_has_outrun_its_mark
         plot.scenario(tmp_path, 165, fault=[plot.fault("crash", 100, 2, ALL, disk="empty")]), tmp_path / "run"
     )
     assert report.promises["honest"].holds and report.scores.usable[152:].mean(axis=1).min() > 0.8
+
+
+@MARKED_OR_NOT
+def test_the_tools_say_when_the_map_rests_on_unproven_receivers(tmp_path, gps):
+    judged(Plot(4, 4, lambda z: 0.5 + 0 * z).scenario(tmp_path, 25, gps=gps), run := tmp_path / "run")
+    said = [CliRunner().invoke(main, [*words, str(run)]).output for words in (ROUTE, ["status"])]
+    assert "Route:" in said[0] and all(("no mark has proven (5)" in each) == bool(gps) for each in said)
+    briefing = CliRunner().invoke(main, ["status", str(run), "--since", "20m"]).output
+    assert ("icestake mark" in briefing) == bool(gps)
+
+
+def test_three_proven_receivers_open_their_ground(tmp_path):
+    report = judged(Plot(7, 6, lambda z: 0.5 + 0 * z, receivers=3).scenario(tmp_path, 35), tmp_path / "run")
+    assert report.holds and report.scores.usable[-1].mean() > 0.8

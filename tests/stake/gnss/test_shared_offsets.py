@@ -80,3 +80,9 @@ def test_wrong_receivers_mislead_nobody_before_the_sound_ones_are_switched_on(tm
     scores = judged(plot.scenario(tmp_path, 100, fault=faults), tmp_path / "run").scores
     assert not scores.misleading[-1].any()
     assert not scores.misleading.any()
+
+
+@pytest.mark.parametrize("seed", [1, 4])
+def test_unproven_receivers_that_share_an_offset_mislead_nobody_on_fast_and_thin_ground(tmp_path, seed):
+    made = survey(Layout(130, 6, seed, neighbours=6, speed_m_per_day=20), 45, terrain={"max_speed_m_per_day": 40})
+    assert not with_four_wrong(tmp_path, made, 45).misleading.any()

@@ -7,6 +7,7 @@ from icestake.stake.gnss.speedometer import Speedometer
 from icestake.stake.model import model_of
 from icestake.stake.ports import DAY_S, DataSheet, Ellipse, Estimate, Fix, GpsSheet
 from icestake.stake.uplink import parcels
+from icestake.world.settings import REALISTIC
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
 
@@ -94,3 +95,32 @@ def test_regions_hold_in_a_storm_before_the_fixes_have_shown_that_the_ice_outrun
     scores = stormy_beyond_the_bound(tmp_path, speed=14, first_round=18)[1].scores
     assert not scores.misleading.any()
     assert scores.covered.mean(axis=1).min() >= 0.9
+
+
+def test_a_plain_jump_is_seldom_suspected_of_being_a_speed():
+    """Receivers on one bank of a gap all jump, and would second each other."""
+    suspected = 0
+    for seed in range(40):
+        meter, noise = Speedometer(MODEL), np.random.default_rng(seed).normal(0, 0.5, (11, 2)) @ [1, 1j]
+        for number, place in enumerate(noise + 3.0 * (np.arange(11) > 4)):
+            meter.take(Fix(600.0 * number, place.real, place.imag))
+        suspected += meter.suspected_m_per_s > 0
+    assert suspected <= 12
+
+
+@pytest.mark.parametrize(("found", "speed"), [(60, 60), (60, 0), (8, 8), (8, 0)])
+def test_a_finding_outlives_a_restart_only_until_new_fixes_could_have_made_it_again(found, speed):
+    meter, raised = Speedometer(MODEL), []
+    meter.inherit(2 * found / DAY_S)
+    for day, error in zip(DAYS[:144], np.random.default_rng(1).normal(0, 0.5, (144, 2)), strict=True):
+        meter.take(Fix(day * DAY_S, speed * day + error[0], error[1]))
+        raised.append(meter.raised_m_per_s > 0)
+    assert all(raised) if speed else not any(raised[18 if found > 10 else 72 :])
+
+
+@pytest.mark.parametrize(("speed", "seed"), [(40, 1), (25, 4)])
+def test_regions_hold_the_lag_of_tracks_that_still_believe_the_bound(tmp_path, speed, seed):
+    plot = Plot(6, 4, lambda z: speed + 0 * z, round_s=300, bound=2 * speed + 1, receivers=6, seed=seed)
+    told = {"terrain": {"max_speed_m_per_day": 3.0}}
+    report = judged(plot.scenario(tmp_path, 70, gps=REALISTIC["gps"], datasheet=told), tmp_path / "run")
+    assert report.holds and report.measures["open_share"] > 0.7

@@ -5,19 +5,21 @@ import shapely
 from shapely.affinity import translate
 
 from icestake.field.survey import Survey
-from tests.open_bugs.marks import expect_failure
 from tests.stake.hazard_map.test_cracks import BANKS, HOUR_S, LINE, Glacier, crash, move
 
 
-@pytest.mark.usefixtures("vouching_after_wipes")
-def test_a_new_handheld_bars_a_gap_whose_district_was_wiped_while_all_other_stakes_restarted(tmp_path, request):
+@pytest.mark.parametrize("is_later", [False, True], ids=["that day", "as a day later"])
+def test_a_new_handheld_bars_a_gap_whose_district_was_wiped_while_all_other_stakes_restarted(
+    tmp_path, request, is_later
+):
     """Only stakes over two ranges east of it keep their disks."""
+    if is_later:
+        request.getfixturevalue("vouching_after_wipes")
     near, far = {"box": [-99, -99, 400, 999]}, {"box": [400, -99, 999, 999]}
     faults = [move([3, 0], hour=1), crash(2, "empty", near), crash(2, "keep", far)]
     glacier = Glacier(tmp_path, 4.2, faults, on_h=3, columns=12)
     assert not Survey([glacier.run]).at().ground().clear.intersection(LINE).length
     assert not any(clear.intersection(LINE).length for clear in glacier.clear(3))
-    expect_failure(request, "a receiver took the gap for fast ice, and keeps that bound through its restart")
     assert glacier.clear(3)[-1].area
 
 

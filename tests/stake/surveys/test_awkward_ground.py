@@ -48,7 +48,9 @@ def test_a_corner_that_is_moved_nearly_out_of_earshot_gives_up_its_old_place(tmp
     assert not run(tmp_path, places, (0, 6, 16, 42), 75, seed=seed, fault=[move]).misleading[60:].any()
 
 
-@pytest.mark.parametrize("case", ["folded-district", "cliff", "weak-joint", "beyond-the-anchors", "distant-twins"])
+@pytest.mark.parametrize(
+    "case", ["folded-district", "thin-dent", "cliff", "weak-joint", "beyond-the-anchors", "distant-twins"]
+)
 def test_a_district_that_hangs_on_little_stays_in_its_regions(tmp_path, case):
     report = judged(load_scenario(CASES / case / "scenario.toml"), tmp_path)
     assert report.to_json()["promises"]["honest"]["holds"], report.text()

@@ -79,8 +79,9 @@ class Anchors:
 
     @property
     def unchecked(self) -> bool:
-        """The images rest on two first baselines, and a third may be on its way."""
-        return self.count == 2 and self._early and not (self.behind_neck or self.own_fix)
+        """The images rest on two first baselines, and a third may be on its way, as fast as the bytes allow."""
+        is_early = self._resected < self._first_resected + CHECK_ROUNDS * self.beacons.hop_s / self._model.round_s
+        return self.count == 2 and is_early and not (self.behind_neck or self.own_fix)
 
     @property
     def disputed(self) -> bool:
@@ -111,7 +112,7 @@ class Anchors:
 
     def unexcluded_m(self, now_s: float) -> float:
         """See `Unexcluded.error_m`."""
-        return self._unexcluded.error_m(now_s, self.baselines.to_fellows, self.frame.thin)
+        return self._unexcluded.error_m(now_s, self.baselines.to_fellows, self.frame.thin or self._neighbours.sparse)
 
     def take_fixes(self, fixes: Sequence[Fix], now_s: float) -> None:
         fellows = self.baselines.to_fellows(now_s)._replace(fits_pose=self._fits_pose)

@@ -10,6 +10,7 @@ from icestake.stake.bootstrap.anchors import Anchors
 from icestake.stake.bootstrap.resection import SEED
 from icestake.stake.bp.choice import Choice
 from icestake.stake.bp.datum import Correction, Datum
+from icestake.stake.bp.dispute import doubt_links
 from icestake.stake.bp.error_model import ErrorModel
 from icestake.stake.bp.extrapolation import Extrapolation
 from icestake.stake.bp.meshes import Meshes, Saved
@@ -89,6 +90,7 @@ class Belief:
         self.errors.slip.update(now_s, self._anchors.beacons.news_s, self._anchors.beacons.bound_m_per_s)
         self.errors.lag.look(now_s, choice.modes, self.errors.slip.m2)
         self._catch_up()
+        doubt_links(self._neighbours, self._anchors.frame, self.flags, self._model.nlos_mean_m)
         choice.update(now_s, new_images)
         self._was_held |= choice.confirmed and choice.held
         self._anchors.beacons.set_adrift(self.adrift)

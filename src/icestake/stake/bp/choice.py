@@ -6,7 +6,7 @@ from icestake.stake.bootstrap.anchors import Anchors
 from icestake.stake.bootstrap.resection import SEED
 from icestake.stake.bp.claims import Claims
 from icestake.stake.bp.datum import Datum
-from icestake.stake.bp.dispute import inherited_m2
+from icestake.stake.bp.dispute import unplaced_m2
 from icestake.stake.bp.flip import DEVIATIONS, FEW
 from icestake.stake.bp.meshes import Meshes, Saved
 from icestake.stake.bp.messages import MAX_HEARSAY, Messages
@@ -131,7 +131,7 @@ class Choice:
             self._flip_m2 = 0.0
         if flip_m2 > 0.5 * self._flip_m2 and (is_open or (self.held and self._messages.all_placed())):
             self._flip_m2, self._flip_round, self._flip_peers = flip_m2, now, placed
-        disputed_m2 = inherited_m2(self._neighbours, self._anchors.frame, self.links, self._model.nlos_mean_m)
+        disputed_m2 = unplaced_m2(self._neighbours, self._model.nlos_mean_m)
         return max(flip_m2, self._flip_m2, self._anchors.twin_m2, image_m2, disputed_m2 * (self.held or is_open))
 
     def clear(self) -> None:

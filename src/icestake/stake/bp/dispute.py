@@ -1,33 +1,39 @@
-"""What a stake on few links inherits from a peer whose own links are in dispute.
+"""The links of a stake that has blamed two or more of its few.
 
-Where two of five or six links are blamed, the wrong two may be. The peer then stands metres off, and its neighbours,
-with too few links to resist, go with it. All their links fit, so nothing of their own shows it.
+The wrong two may have been blamed. A long path then hides among those that are left, the stake stands metres off, and
+all who hang on it go along with links that fit. So those links carry that path in every world, at both their ends, and
+the particles take the doubt as far as the mesh would take the error (journal/localization/a-corner-in-dispute.md).
 """
+
+import numpy as np
 
 from icestake.stake.bootstrap.local_frame import LocalFrame
 from icestake.stake.bootstrap.patch_solve import LONGEST_PATH
 from icestake.stake.bp.flip import DEVIATIONS, blames_unplaced
-from icestake.stake.radio.neighbours import FLAGS, LINKS, MODES, NLOS, Neighbours, tag_of
+from icestake.stake.radio.neighbours import FLAGS, HIDDEN, LINKS, MODES, RANGE, Neighbours, tag_of
 
-BLAMED, MOST_LEFT = 2, 4  # of a peer's links
-NOTICED = 1.5  # a path that is long enough to be blamed, in mean lengths
+BLAMED, MOST_LEFT = 2, 4  # of a stake's links
 
 
-def inherited_m2(neighbours: Neighbours, frame: LocalFrame, links: int, nlos_mean_m: float) -> float:
-    """A stake follows one peer by two parts in as many as it has `links`.
+def _is_disputed(links: int, left: int) -> bool:
+    return left <= min(MOST_LEFT, links - BLAMED)
 
-    It is in dispute itself if it has as few links left, and no place shows how far the one that it blames is out.
-    """
+
+def doubt_links(neighbours: Neighbours, frame: LocalFrame, flags: int, nlos_mean_m: float) -> None:
+    """Call it after `read_flags`, which gave the stake's own `flags`."""
     if not neighbours.sparse:
-        return 0.0
-    disputed = 0
+        return
+    table = neighbours.table
+    is_own = _is_disputed(int(np.count_nonzero(table[:, RANGE])), flags // LINKS)
     for peer in neighbours.peers.values():
-        row = neighbours.table[peer.slot]
-        left = int(row[FLAGS]) // LINKS
-        if row[MODES] == 1 and not row[NLOS] and left <= min(MOST_LEFT, frame.links_of(peer) - BLAMED):
-            # Where two peers share a tag, the list under it may be the other's.
-            disputed += [tag_of(each) for each in neighbours.peers].count(tag_of(peer.address)) == 1
-    inherited = disputed * (NOTICED * nlos_mean_m * 2 / max(links, 2)) ** 2
-    if len(neighbours.peers) <= MOST_LEFT + 1 and blames_unplaced(neighbours.table):
-        return max(inherited, (LONGEST_PATH * nlos_mean_m / DEVIATIONS) ** 2)
-    return inherited
+        row = table[peer.slot]
+        is_theirs = row[MODES] == 1 and _is_disputed(frame.links_of(peer), int(row[FLAGS]) // LINKS)
+        # Where two peers share a tag, the list under it may be the other's.
+        if is_own or (is_theirs and [tag_of(each) for each in neighbours.peers].count(tag_of(peer.address)) == 1):
+            row[HIDDEN] = max(row[HIDDEN], nlos_mean_m**2)
+
+
+def unplaced_m2(neighbours: Neighbours, nlos_mean_m: float) -> float:
+    """The doubt of a stake with few links left, where no place shows how far the one that it blames is out."""
+    is_open = neighbours.sparse and len(neighbours.peers) <= MOST_LEFT + 1 and blames_unplaced(neighbours.table)
+    return (LONGEST_PATH * nlos_mean_m / DEVIATIONS) ** 2 * is_open

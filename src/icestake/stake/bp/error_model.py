@@ -39,6 +39,9 @@ HINGE = 4.0  # stakes nearly in a line buckle, and then seem stiffer than they a
 FADE = 0.99  # a round, of a doubt that nothing has cleared: the peer that it waits for may be gone for good
 MOST_DOUBT_M2 = 25.0
 BAND_BOUND = 3.0  # a region is at least half its bound. A twist moves a stake up to 1.5 times the width of a flat band
+# Particles start from the image's nominal part. On few links the mesh takes so many rounds to bring in the faults that
+# the whole image allows for, and until then the bound is so many of its deviations.
+UNTRIED_ROUNDS, IMAGE_BOUND = 20, 4.0
 MUTED = 0.33  # of the radio's range
 STANDS_ROUNDS, STANDS_M = 4, 0.1  # the longest that an assessment stands, and the most that the ice may move meanwhile
 WIDENED, MOVED, REFITTED = 0.03, 0.2, 0.25  # changes that end it: as shares of the width, the width, and the misfit
@@ -116,6 +119,8 @@ class ErrorModel:
         )
         doubt_m2, mode.bound_m, radio, unchecked, mean_links = faults
         mode.bound_m = max(mode.bound_m, BAND_BOUND * self._anchors.frame.band_m)
+        if choice.confirmed and choice.age < UNTRIED_ROUNDS and self._anchors.frame.thin:
+            mode.bound_m = max(mode.bound_m, IMAGE_BOUND * self._anchors.images[0].major_m)
         if self.radio_jump_m:
             doubt_m2, radio = max(doubt_m2, self.radio_jump_m**2), 1.0
         if len(choice.modes) == 1:

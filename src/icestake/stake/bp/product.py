@@ -219,8 +219,9 @@ def relax(
             step[k] += (weight * residuals[k]) * u
         if not row[NLOS]:
             used, rumour = used + 1, rumour + min(row[MISFIT], MOST_RUMOUR)
-            seen += min(square, 5.0 if residuals[0] > 0 else 9.0)
-            expected += predicted / variance
+            if row[HIDDEN] < mean_m**2:  # or it is in dispute, and would make all others seem to fit well
+                seen += min(square, 5.0 if residuals[0] > 0 else 9.0)
+                expected += predicted / variance
             short += row[VARIANCE] / (1.0 + row[RANGE] ** 2 / (150.0 * row[VARIANCE]))
     stiffness = 1.06 * v + 0.3
     for k in range(PARTICLES + 1):  # the peers were heard half a round ago, and the momentum is a whole one

@@ -171,11 +171,11 @@ class Beacons:
         self._tick = 0
         self._newest_fix_s = -math.inf
         self._newest_stamp = self._deaf_tick = self._swept_tick = -(2**40)
-        self._hop_s = max(model.round_s, 3600.0 * 150 / max(model.sheet.radio.budget_bytes_per_hour, 1))
+        self.hop_s = max(model.round_s, 3600.0 * 150 / max(model.sheet.radio.budget_bytes_per_hour, 1))
         self._ahead_rounds = 2 + math.ceil(2 * model.sheet.radio.clock_error_s / model.round_s)
         self.latest_round = self._ahead_rounds  # that a stamp can name
         self._gap_s = min(GAP_ROUNDS * model.round_s, GAP_M / model.bound_m_per_s)
-        self._flood_rounds = (self._gap_s + 2 * model.sheet.gps.interval_s + 10 * self._hop_s) / model.round_s
+        self._flood_rounds = (self._gap_s + 2 * model.sheet.gps.interval_s + 10 * self.hop_s) / model.round_s
 
     @property
     def nearest_m(self) -> float:
@@ -443,7 +443,7 @@ class Beacons:
 
     def _arrival_s(self, made_s: float, path: int) -> float:
         """News dates from its arrival, but is no fresher than its hops allow."""
-        return min(self._now_s, made_s + (4 + path / _PATH_UNITS) * self._hop_s)
+        return min(self._now_s, made_s + (4 + path / _PATH_UNITS) * self.hop_s)
 
     def _note_news(self, stamp: int, fixed_s: float, path: int) -> None:
         if fixed_s > self._newest_fix_s:
@@ -505,7 +505,7 @@ class Beacons:
 
     def _is_overdue(self, stamp: int, path: int) -> bool:
         """Whether a receiver has been silent for longer than the flood can explain."""
-        road_rounds = 2 * path / _PATH_UNITS * self._hop_s / self._model.round_s
+        road_rounds = 2 * path / _PATH_UNITS * self.hop_s / self._model.round_s
         return stamp < self._newest_stamp - self._flood_rounds - road_rounds
 
     def _mark_overdue(self) -> None:
@@ -671,9 +671,9 @@ class Beacons:
         )
         jumped = self.table.item(beacon.slot, TIED) > 0 and abs(cloud.item(0) - before) > JUMP_M
         self.table[beacon.slot, TIED] = SIGMA_OF_CODE[record[TAG_BYTES + 2]] ** 2
-        self._outbox.post(
-            wire.TIE_POINT, beacon.tag, record, 1 if beacon.path else 2, self.rank(beacon) - AHEAD * jumped
-        )
+        is_ahead = jumped or (beacon.has_restarted and not beacon.path and self.is_late)  # or it waits behind refills
+        rank = self.rank(beacon) - AHEAD * is_ahead
+        self._outbox.post(wire.TIE_POINT, beacon.tag, record, 1 if beacon.path else 2, rank)
         if jumped or beacon.has_restarted:
             self._outbox.hurry(wire.TIE_POINT, beacon.tag)
         beacon.has_restarted = False

@@ -62,6 +62,8 @@ class Disputes:
         if not self.flood:
             return 0.0
         groups, unsettled = ([each.offset_m for each in self._largest(kind)] for kind in (GROUPS, UNSETTLED))
+        if unsettled and self._beacons.are_witnesses_proven:  # then the claim is about other ground
+            unsettled = []
         return max(groups[0] if len(groups) >= self._quorum else 0.0, math.sqrt(TIED) * max(unsettled, default=0.0))
 
     def begin_round(self, now_s: float) -> None:

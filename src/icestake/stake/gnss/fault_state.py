@@ -271,8 +271,12 @@ class FaultState:
         self.suspected_m = math.sqrt(test.error_m2)
         if not self._awaits_retrial:
             self._witnesses = test.present if test.is_disputed else min(witnesses, WITNESSES)
+        is_proven = test.receiver.is_proven and not self.has_jumped  # then no error has passed unseen
         is_among_few = (test.has_waited or self._is_small) and WITNESSES < len(self._beacons.held) <= FEW
-        doubt_m = math.sqrt(max(test.error_m2, self._hidden_m2(test, is_among_few)))
+        is_among_few &= not is_proven
+        if is_proven:
+            self._shown_m = self.turn_m = 0.0
+        doubt_m = math.sqrt(max(test.error_m2, 0.0 if is_proven else self._hidden_m2(test, is_among_few)))
         if doubt_m > NEWS_M or is_among_few:
             shown_m, left_m = map(math.sqrt, self._by_mesh_m2(test))
             doubt_m = min(doubt_m, max(left_m, self._unsettled(test.receiver) * doubt_m))

@@ -10,6 +10,7 @@ Until the fixes have shown the speed either way, a silent stake allows for the h
 import math
 from collections import deque
 from collections.abc import Sequence
+from statistics import median
 
 import numpy as np
 
@@ -25,8 +26,10 @@ SURE = 6.0  # deviations over the bound, which raise it and the alarm
 LIKELY, CLEAR = 3.5, 1.25  # so many over this many bounds raise it too, if one deviation is less than the bound
 FAINT, VAGUEST = 1.5, 2.0  # so many over `CLEAR` bounds are a suspicion, if one deviation is under this many bounds
 ROUGHEST = 2.5  # a line may leave so many times the variance of the fixes
+PLAIN_JUMP = 6.0  # a jump that leaves so many of those variances less than the line is not even a suspicion
 FASTEST_ICE_M_PER_S = 50.0 / DAY_S  # Jakobshavn Isbrae reached 46 m a day in 2012 (Joughin et al. 2014)
 OPEN = 1.65  # deviations over the receivers' mean speed that their fixes leave open: 95% on that side
+MEMORY_S = DAY_S / 4  # older fixes hardly hold a track back
 ROUNDED = 0.1  # of a track's variance: the most that its code on the air adds
 
 
@@ -54,7 +57,12 @@ class Speedometer:
     def inherit(self, raised_m_per_s: float) -> None:
         """Takes an earlier life's finding, which stands until this one could have made it again."""
         if raised_m_per_s and not self._raised_m_per_s:
-            self._raised_m_per_s, self._likely_for = raised_m_per_s, WINDOWS[-1]
+            excess, step_s = raised_m_per_s / MARGIN - self._model.bound_m_per_s, self._model.sheet.gps.interval_s
+            step_s = max(step_s, self._model.round_s, SPACING_S)
+            enough = (
+                n for n in WINDOWS if excess**2 > SURE**2 * _speed_variance(self._model, (n - 1) * step_s, step_s)
+            )
+            self._raised_m_per_s, self._likely_for = raised_m_per_s, next(enough, WINDOWS[-1]) + 1
 
     def second(self) -> None:
         """Takes word that most receivers near by share its suspicion."""
@@ -93,11 +101,11 @@ class Speedometer:
         if (deviations := (speed - bound) / sigma) < SURE and not is_faint:
             return 0.0, 0.0
         scatter_m2 = max(float(np.median(np.abs(np.diff(misses)))) ** 2 / (4.0 * math.log(2.0)), gps.sigma_m**2, 1e-4)
-        if left_m2 >= ROUGHEST * (scatter_m2 + lasting_m2):
+        by_jump_m2 = _squares(misses) - _left_by_jump(places - velocity * (bound / speed) * times_s)
+        if left_m2 >= ROUGHEST * (scatter_m2 + lasting_m2) or by_jump_m2 > PLAIN_JUMP * (scatter_m2 + lasting_m2):
             return 0.0, 0.0
         is_likely = deviations >= SURE or (sigma < bound and speed > CLEAR * bound + LIKELY * sigma)
-        is_jump = _left_by_jump(places - velocity * (bound / speed) * times_s) < _squares(misses)
-        return speed, deviations if is_likely and not is_jump else 0.0
+        return speed, deviations if is_likely and by_jump_m2 <= 0.0 else 0.0
 
 
 def open_m_per_s(model: Model, tracks: Sequence[Track], since_s: float) -> float:
@@ -111,8 +119,7 @@ def open_m_per_s(model: Model, tracks: Sequence[Track], since_s: float) -> float
     for track in tracks:
         span_s, gain = track.t_s - since_s, 1.0 - track.speed_sigma**2 / prior
         if span_s >= gps.interval_s:
-            inertia = span_s * (span_s + gps.interval_s) * (span_s / gps.interval_s + 2.0) / 12.0
-            variance = gps.sigma_m**2 / inertia + _wandered(model, span_s) * slow_m2(model)
+            variance = _speed_variance(model, span_s, gps.interval_s)
             most = gain + ROUNDED if gain > -ROUNDED else 1.0  # or the deviation stands for a finding
             gain, longest_s = min(max(gain, prior / (prior + variance)), most), max(span_s, longest_s)
         if gain > 0.0:
@@ -123,6 +130,24 @@ def open_m_per_s(model: Model, tracks: Sequence[Track], since_s: float) -> float
         shared = min(_wandered(model, longest_s) * gps.shared_sigma_m**2, len(tracks) / precision)
         speed = min(abs(velocity) / precision + OPEN * math.sqrt(1.0 / precision + shared), speed)
     return speed if speed > CLEAR * model.bound_m_per_s else 0.0
+
+
+def lag_m(model: Model, tracks: Sequence[Track], since_s: float) -> float:
+    """How far young tracks trail ice of the highest speed that their fixes leave open, since they believe the bound.
+
+    A track that has learnt none of its velocity stands at the mean of its fixes, which is half its age behind.
+    """
+    if not tracks or (excess := open_m_per_s(model, tracks, since_s) - model.bound_m_per_s) <= 0.0:
+        return 0.0
+    unlearnt = median(each.speed_sigma for each in tracks) / (SPEED_PRIOR * model.bound_m_per_s)
+    age_s = min(max(max(each.t_s for each in tracks) - since_s, 0.0), MEMORY_S)
+    return excess * min(unlearnt, 1.0) ** 2 * 0.5 * age_s
+
+
+def _speed_variance(model: Model, span_s: float, step_s: float) -> float:
+    """Of a line through evenly spaced fixes, by the data sheet."""
+    inertia = span_s * (span_s + step_s) * (span_s / step_s + 2.0) / 12.0
+    return model.sheet.gps.sigma_m**2 / inertia + _wandered(model, span_s) * slow_m2(model)
 
 
 def _wandered(model: Model, span_s: float) -> float:

@@ -103,6 +103,11 @@ class Station:
         return self._screen.faulty or self._named or self._mark.is_sure
 
     @property
+    def is_unproven(self) -> bool:
+        """Whether the map rests on a track that only other receivers have checked."""
+        return self.verdict.checked and self.receiver is not None and not self.receiver.is_proven
+
+    @property
     def outruns_bound(self) -> bool:
         return self.speedometer.alarm and not self.verdict.excluded
 

@@ -1,7 +1,9 @@
-"""An offset that unproven anchors may share on thin ground, where baselines are too vague to show it.
+"""Errors that all of a stake's anchors may have, and that no test has excluded yet.
 
-Only the mesh can, once it has settled. Until then the published region is wider, and nothing else changes: as a doubt
-in the beacons it would blunt the test. journal/receivers/regions-hold-what-no-test-has-excluded.md has the numbers.
+One is their lag behind ice that outruns its bound. The other is an offset that unproven anchors may share on thin
+ground, where only a settled mesh can show it. The published region is wider meanwhile, and nothing else changes: as a
+doubt in the beacons it would blunt the tests.
+journal/receivers/regions-hold-what-no-test-has-excluded.md has the numbers.
 """
 
 import math
@@ -10,16 +12,15 @@ from collections.abc import Callable
 import numpy as np
 
 from icestake.stake.gnss.beacons import TIED, Beacons
-from icestake.stake.gnss.fault_state import FREE_M
 from icestake.stake.gnss.raim import FEW
+from icestake.stake.gnss.speedometer import lag_m
 from icestake.stake.gnss.station import Station
 from icestake.stake.gnss.witnesses import HELD_M2, Fellows
 from icestake.stake.model import Model
 
 YOUNG_ROUNDS, WATCH_ROUNDS = 18, 180  # from the anchors' first test: baselines are new, and an offset is no jump yet
-NEAR_RANGES = 3.5  # shorter baselines are vague only in passing
 UNTESTED = 2  # so many anchors that no test reaches may be one side of a dispute
-VAGUE_M, THIN_VAGUE_M = 8.0, 4.5  # a baseline whose length has a greater deviation tests nothing, nor in a thin frame
+VAGUE_M = 4.5  # a baseline whose length has a greater deviation tests nothing
 SETTLING_ROUNDS, HOP_ROUNDS = 75, 6.0  # until a mesh shows an offset: at least, and for each hop to the anchors
 MISFIT, STANDING = 16.0, 6.0  # the chi-square of such an offset, and that down to which it stands
 HELD_M, SHOWN_REACH = 20.0, 2.0  # a region holds this much meanwhile, and so many times what the mesh shows
@@ -30,19 +31,29 @@ class Unexcluded:
     def __init__(self, beacons: Beacons, station: Station, model: Model) -> None:
         self._beacons, self._station, self._model = beacons, station, model
         self._untested_m, self._due_s = 0.0, -math.inf
+        self._lag_m, self._lagged_s = 0.0, -math.inf  # as of this newest fix
         self._is_tested = False  # by sharp baselines to all the anchors
         self._is_shown = False  # by the mesh, which then loosens the ties that misfit, and so hides most of it
 
     def error_m(self, now_s: float, fellows: Callable[[float], Fellows], is_thin: bool) -> float:
         """What a region must hold, in quadrature."""
+        beacons = self._beacons
+        if self._lagged_s != beacons.fixed_s:
+            believed = [each.last for each in beacons.held.values() if each.last and not each.verdict.excluded]
+            trailing = [each for each in believed if not beacons.raised_by(each)]
+            self._lagged_s, self._lag_m = beacons.fixed_s, lag_m(self._model, trailing, beacons.first_s)
+        return math.hypot(self._lag_m, self._offset_m(now_s, fellows, is_thin))
+
+    def _offset_m(self, now_s: float, fellows: Callable[[float], Fellows], is_thin: bool) -> float:
         beacons, round_s = self._beacons, self._model.round_s
         rounds = (now_s - self._station.first_map.unbacked_s) / round_s
         self._is_tested &= rounds > YOUNG_ROUNDS
         if self._is_tested or len(beacons.held) < FEW or (rounds > WATCH_ROUNDS and not self._untested_m):
             return 0.0
-        if beacons.unproven() < UNTESTED or beacons.bound_m_per_s * round_s >= FREE_M:
+        if beacons.unproven() < UNTESTED:
             return 0.0
-        if not self._are_vague(everyone := fellows(now_s), is_thin):
+        everyone = fellows(now_s)
+        if not (self._are_vague(everyone, is_thin) or (is_thin and rounds <= YOUNG_ROUNDS)):
             self._untested_m, self._due_s = 0.0, -math.inf
             self._is_tested = len(everyone.slots) == len(beacons.witnesses())
         elif now_s >= self._due_s:
@@ -50,11 +61,9 @@ class Unexcluded:
         return self._untested_m
 
     def _are_vague(self, fellows: Fellows, is_thin: bool) -> bool:
-        """A missing baseline counts in a thin frame, where no pose stands in."""
-        if self._beacons.span_m <= NEAR_RANGES * self._model.range_m:
-            return False
+        """A missing baseline counts among few neighbours, where no pose stands in."""
         _, v, b = fellows.figure
-        vague = np.count_nonzero((v - np.abs(b))[1:] > (THIN_VAGUE_M if is_thin else VAGUE_M) ** 2)
+        vague = np.count_nonzero((v - np.abs(b))[1:] > VAGUE_M**2)
         return int(vague) + is_thin * (len(self._beacons.witnesses()) - len(fellows.slots)) >= UNTESTED
 
     def _by_mesh_m(self, now_s: float, rounds: float) -> float:

@@ -80,6 +80,7 @@ class Locator:
         self._anchors.take_fixes(fixes, now_s)
         self._alarms.set(self._address, "gps", self._receiver_alarm.update())
         self._alarms.set(self._address, "speed", self._anchors.station.outruns_bound)
+        self._alarms.set(self._address, "unproven", self._anchors.station.is_unproven)
 
     def update(self, now_s: float, needs_evidence: bool) -> None:
         """Works on the belief. It `needs_evidence` if its next chance may be a heartbeat away."""

@@ -14,7 +14,7 @@ from icestake.stake.radio.wire import Fields
 
 REPORT, BOOT, READINGS, FIX, RENEWALS, ALARMS, DEBUTS, ITEMS, AUDIT = range(9)  # a boot is a restart's first report
 READ = "reading"  # the one kind of item that is no alarm
-ALARM_KINDS = "gps", "ranging", "moved", "clock", "lost", "cut", "opening", "speed", "spares"
+ALARM_KINDS = "gps", "ranging", "moved", "clock", "lost", "cut", "opening", "speed", "spares", "unproven"
 _GRAVE = frozenset(2 * ALARM_KINDS.index(kind) + 1 for kind in ("opening", "lost"))
 _ITEM_KINDS = *ALARM_KINDS[:7], READ, *ALARM_KINDS[7:]
 SERIALS, _SERIAL_BYTES = 1 << 12, 2
