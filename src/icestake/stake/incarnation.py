@@ -158,11 +158,13 @@ class Incarnation:
         """Acts on what was heard. Returns the stakes to range. It `is_live` if this very wake brought anything."""
         now_s, messages = self._now_s, self._to_read
         clock, neighbours, anchors, ledger = self._clock, self.neighbours, self.anchors, self.ledger
-        self._outbox.round, self._outbox.is_sprinting = neighbours.round, self._planner.sprint.is_on
+        self._outbox.round, sprint = neighbours.round, self._planner.sprint
         self.locator.begin_round(now_s)
         self._framer.tick = clock.tick
         self._alarms.set(self._address, "clock", clock.is_clock_wrong)
-        self._reception.meet(now_s, messages)
+        if self._reception.meet(now_s, messages):
+            sprint.welcome()
+        self._outbox.is_sprinting, self._outbox.is_welcoming = sprint.is_on, sprint.is_welcoming
         if now_s >= ledger.idle_until_s:
             self._sync()
         if not self._model.replayed:
@@ -206,7 +208,7 @@ class Incarnation:
         """Ends a wake in which the survey ran, with what it wants of the next."""
         planner, beat = self._planner, self._beat
         if planner.sprint.is_on:
-            planner.sprint.review(self.belief.choice.confirmed and self.anchors.has_all_baselines)
+            planner.sprint.review(self.locator.is_complete)
         if self._is_calm and not self._framer.has_gps:
             if not estimate.age_s:
                 beat.note_evidence(now_s)

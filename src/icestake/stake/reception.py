@@ -13,6 +13,7 @@ from icestake.stake.radio import wire
 from icestake.stake.radio.neighbours import MODES, Neighbours, Peer
 from icestake.stake.radio.outbox import Outbox
 from icestake.stake.schedule.crowd import Crowd
+from icestake.stake.schedule.speaker import RESUMING_ROUNDS
 from icestake.stake.schedule.stride import Stride
 
 MARGIN_ROUNDS = 15  # a neighbour that is back may also have lost every copy of a record from just before it left
@@ -58,11 +59,12 @@ class Reception:
             wire.ADRIFT: isolation.hear,
         }
 
-    def meet(self, now_s: float, messages: Sequence[wire.Message]) -> None:
-        """Tells the ledger of every message, and keeps those of peers."""
+    def meet(self, now_s: float, messages: Sequence[wire.Message]) -> bool:
+        """Tells the ledger of every message, and keeps those of peers. Returns whether a newcomer needs its place."""
         neighbours, hear, bodies = self._neighbours, self._ledger.hear, self._bodies
         peers, absent_s = neighbours.peers, now_s - neighbours.absent_s
         self._stride.note(neighbours.round, now_s)
+        has_newcomer = False
         for message in messages:
             sender, boot, t_s, altitude, body, has_gps, _, _, spacing, serial, _, _ = message
             for_ledger = body[2 : 2 + body[1]] if len(body) > 1 and body[0] == wire.LEDGER else b""
@@ -75,6 +77,7 @@ class Reception:
                 if peer is None:
                     continue
                 peer.stamp = stamp or peer.stamp
+                has_newcomer |= not peer.readings and 0 < message.tick <= wire.ALL_TICKS  # its time is unproven
             if is_new_life:
                 self.missed = 0
             if altitude != peer.altitude:
@@ -86,6 +89,9 @@ class Reception:
             peer.arrived_s = t_s
             self._ledger.load.delivery.hear(sender, boot, serial)
             bodies.append((peer, body, t_s))
+        if has_newcomer := has_newcomer and self._belief.choice.held and neighbours.round > RESUMING_ROUNDS:
+            self._censor.greet()
+        return has_newcomer
 
     def seat(self, candidate: Peer, now_s: float) -> bool:
         """Makes a peer of a candidate that has answered an exchange, if there is a place for it."""

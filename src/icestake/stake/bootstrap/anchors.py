@@ -74,10 +74,6 @@ class Anchors:
         return self._resected < self._first_resected + CHECK_ROUNDS
 
     @property
-    def has_all_baselines(self) -> bool:
-        return self.count >= len(self.beacons.held) > 0
-
-    @property
     def unchecked(self) -> bool:
         """The images rest on two first baselines, and a third may be on its way, as fast as the bytes allow."""
         is_early = self._resected < self._first_resected + CHECK_ROUNDS * self.beacons.hop_s / self._model.round_s

@@ -282,6 +282,7 @@ class LocalFrame:
             peer.link is None and 0 < peer.asked > neighbours.round - LINKING_WAKES
             for peer in neighbours.peers.values()
         )
+        self._outbox.is_linking |= self._outbox.is_welcoming
         neighbours.links_changed |= self._misstates_its_gaps()
         if overdue or neighbours.links_changed or neighbours.round >= self._next_relist:
             self._next_relist = neighbours.round + EXPIRY_ROUNDS

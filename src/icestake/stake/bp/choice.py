@@ -249,9 +249,10 @@ class Choice:
         neighbours, messages = self._neighbours, self._messages
         last, heard = self._multiplied
         wait = min(1 + self.age // 4, 8 if self.modes else 4)
-        if neighbours.beliefs_heard == heard or neighbours.round < last + wait:
+        news = neighbours.beliefs_heard + messages.count()  # a belief may come before its link
+        if news == heard or neighbours.round < last + wait:
             return
-        self._multiplied, self.lobes = (neighbours.round, neighbours.beliefs_heard), []
+        self._multiplied, self.lobes = (neighbours.round, news), []
         mirror = self._anchors.neck.mirror()
         sideless = 1 not in (len(images), len(self._anchors.images))
         if mirror or sideless:

@@ -1,6 +1,7 @@
 """What a stake has to say. It queues state, not messages: a newer record replaces the one that waits."""
 
 from collections.abc import Container, Hashable
+from itertools import accumulate
 
 from icestake.stake.radio import wire
 
@@ -26,6 +27,7 @@ _RANK_PER_REPEAT = 2.5
 _RANK_PER_ROUND_WAITED = 0.5
 _RANK_OF_RIDERS, _RIDERS_PER_ROUND_WAITED = 10.0, 0.1  # when bytes are short, late repeats must not hold up news
 _BEACONS_AHEAD = 20.0  # a beacon that queued at each hop would come so late that stakes took themselves to be adrift
+_WELCOME_AHEAD = 8.0
 _START_ROUNDS = 15  # until then, range lists and patches matter more
 
 
@@ -47,6 +49,7 @@ class Outbox:
         self.is_missed = False  # neighbours ask after the stake, so it owes a frame even if its records must wait
         # In a sprint, repeats would ride along eight times as often, and use up what later news needs. So none does.
         self.is_sprinting = False
+        self.is_welcoming = False  # a newcomer, which needs its peers' beliefs and their anchors before all else
         self.is_linking = False  # each of its wakes is then worth a frame, which draws the offers that were lost
         self._items: dict[tuple[int, Hashable], Item] = {}
         self.round = 0
@@ -123,6 +126,8 @@ class Outbox:
         rank, waited = item.rank + _RANK_PER_REPEAT * item.sends, self.round - item.due
         if item.sends >= max(item.eager, 1):
             return rank + _RANK_OF_RIDERS - _RIDERS_PER_ROUND_WAITED * waited
+        if self.is_welcoming and item.kind in (wire.BELIEF, wire.BEACONS, wire.TIE_POINT):
+            rank -= _WELCOME_AHEAD
         is_strained = self._is_strained or self.is_shared
         if is_strained and item.kind == wire.BEACONS and waited and not item.sends and self.round > _START_ROUNDS:
             rank -= _BEACONS_AHEAD
@@ -133,6 +138,10 @@ class Outbox:
         is_named = self.era and item.kind in wire.OF_A_MESH and wire.ERA not in taken
         name_bytes = len(self.era) + wire.SECTION_BYTES if is_named else 0
         return len(item.body) + (0 if item.kind in taken else wire.SECTION_BYTES) + name_bytes
+
+    def within(self, items: list[Item], room: int) -> list[Item]:
+        """As many from the front as fit."""
+        return [item for item, total in zip(items, accumulate(map(self.size, items)), strict=True) if total <= room]
 
     def take(self, items: list[Item], room: int) -> tuple[bytes, list[Item]]:
         """Sections that fit in `room`, from the front of `items`, and the items left over."""

@@ -35,8 +35,7 @@ class Planner:
         is_timed = self.may_sleep and (takes_turns(model) or has_windows(model))
         self.timetable = Timetable(model, address(config.id), now_s) if is_timed else None
         self.is_on_battery = is_timed and has_windows(model)
-        self.sprint = Sprint(config, now_s, self.is_on_battery)
-        self.sprint.is_on &= self.may_sleep
+        self.sprint = Sprint(config, now_s, self.is_on_battery, self.may_sleep)
         self.effort = Effort.THOUGHT  # of this wake, or of the next once this one is over
         self.rounds = 1  # of the last sleep
         self._stride, self._round = Stride(config.round_s), 0
@@ -77,6 +76,7 @@ class Planner:
     def sleep(self, timer_s: float, has_spoken: bool, around: Surroundings, held: Sequence[Frame]) -> Sleep | None:
         """Until the first deadline. Frames that are `held` arrived before an appointment, and are still unread."""
         if quick := self.sprint.sleep(timer_s):
+            self.rounds = 1
             return quick
         timetable, demands = self.timetable, self.agenda.demands.values()
         due_s = min([timetable.due_s if timetable else math.inf, *[each.deadline_s for each in demands]])

@@ -20,6 +20,7 @@ YIELDING_ROUNDS = HEARTBEAT_ROUNDS // 2  # a message that waits for bytes after 
 RESUMING_ROUNDS = 15  # after a boot, what lets the stakes around resume comes first for this long
 MAX_MESSAGES = 8  # in one wake, unless the ledger is hurried
 LEAST_WHOLE_BYTES = 64  # in smaller frames, whole records would leave too much unused
+LINKING_BYTES = 250  # records leave so many for the exchanges, offers and answers of a sprint's next wakes
 BEHIND_ROUNDS = 2  # a flood that waits so long at each of ten hops looks like a lost anchor
 RESCUE_SHARE, BACKLOG_SHARE, SETTLING_SHARE = 0.1, 0.2, 0.3  # of the bucket, that it demands at those priorities
 LEDGER_SHARE = 0.6  # of a frame that has other things waiting, at most, for new readings and answers
@@ -89,6 +90,8 @@ class Speaker:
         framer, outbox, ledger, timetable = self._framer, self._outbox, self._ledger, self._timetable
         outbox.is_shared = self._budget.is_demanded(Priority.TILE)
         items, pressing = ([], False) if unheard or ledger.load.saving or ledger.load.keeps_quiet else outbox.waiting()
+        if outbox.is_linking:
+            items = outbox.within(items, self._budget.available - LINKING_BYTES)
         news = (item for item in items if not item.sends and item.eager)
         is_behind = self._collides and any(outbox.round - item.due >= BEHIND_ROUNDS for item in news)
         self._demand(Priority.BACKLOG, BACKLOG_SHARE * is_behind)

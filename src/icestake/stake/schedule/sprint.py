@@ -2,6 +2,7 @@
 
 Nothing in a cold start waits for the ice or for a fix, only for the neighbours' next frames. So each quick wake counts
 as a round for all that is counted in wakes. Wakes are then cheap and bytes are not: see `Outbox.is_sprinting`.
+A placed stake that meets a newcomer sprints beside it for a round, so that the crew need not wait for its answers.
 journal/localization/a-sprint-to-the-first-map.md has the measurements.
 """
 
@@ -11,15 +12,30 @@ from icestake.stake.radio.bucket import can_sprint
 
 MOST_ROUNDS = 8  # a stake that has no place by then waits for more than frames
 DONE_WAKES = 4  # in which a stake with all its baselines passes the last ones on
+WELCOME_WAKES = 6  # for a newcomer to range a stake, and to offer that reading twice
 
 
 class Sprint:
-    def __init__(self, config: StakeConfig, now_s: float, has_windows: bool) -> None:
+    def __init__(self, config: StakeConfig, now_s: float, has_windows: bool, may_sleep: bool) -> None:
         """Radios that have windows listen throughout only in a survey's common start."""
+        is_able = may_sleep and can_sprint(config.sheet.radio, config.round_s)
         is_heard = not has_windows or now_s < FIRST_BOOT_ROUNDS * config.round_s
-        is_paid = config.just_planted and config.head_start
-        self.is_on = is_paid and is_heard and can_sprint(config.sheet.radio, config.round_s)
-        self._round_s, self._done_wakes = config.round_s, 0
+        self._is_own = is_able and is_heard and config.just_planted and config.head_start
+        self._may_welcome, self._round_s = is_able and not has_windows, config.round_s
+        self._done_wakes = self._welcome_wakes = 0
+
+    @property
+    def is_on(self) -> bool:
+        return self._is_own or self.is_welcoming
+
+    @property
+    def is_welcoming(self) -> bool:
+        return self._welcome_wakes > 0
+
+    def welcome(self) -> None:
+        """A stake has just been planted beside this one."""
+        if self._may_welcome and not self.is_on:
+            self._welcome_wakes = 1 + WELCOME_WAKES
 
     def review(self, has_all: bool) -> None:
         """Takes whether the stake has its place, and a baseline to each of its anchors."""
@@ -27,5 +43,6 @@ class Sprint:
 
     def sleep(self, timer_s: float) -> Sleep | None:
         """Until the next quick wake, if there is one."""
-        self.is_on &= self._done_wakes < DONE_WAKES and timer_s < MOST_ROUNDS * self._round_s
+        self._is_own &= self._done_wakes < DONE_WAKES and timer_s < MOST_ROUNDS * self._round_s
+        self._welcome_wakes -= self.is_welcoming
         return Sleep(timer_s + NOTICE_ROUNDS * self._round_s) if self.is_on else None

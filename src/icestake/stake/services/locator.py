@@ -71,6 +71,12 @@ class Locator:
         evidence_s = now_s if ledger.evidence_s is None else min(ledger.evidence_s, now_s)
         self.publisher = Publisher(belief.choice, belief.errors.slip, anchors, model, evidence_s, without)
 
+    @property
+    def is_complete(self) -> bool:
+        """Whether the anchors confirm its place, and each has a baseline and a tie point."""
+        anchors, held = self._anchors, self._anchors.beacons.held.values()
+        return self.belief.choice.confirmed and anchors.count >= len(held) and all(each.tie_point for each in held)
+
     def begin_round(self, now_s: float) -> None:
         self._anchors.beacons.begin_round(now_s)
         self._anchors.disputes.begin_round(now_s)
