@@ -33,10 +33,13 @@ class Plot:
         lasting = {} if rounds is None else {"duration_s": rounds * self.round_s}
         return {"kind": kind, "start_s": first_round * self.round_s, "select": select, **lasting, **keys}
 
-    def scenario(self, folder, rounds, **settings):
+    def scenario(self, folder, rounds, planted_s=None, **settings):
         columns = zip(self.ids, self.places, self.gps.astype(int), self.velocities, strict=True)
         rows = (f"{name},{z.real:.2f},{z.imag:.2f},{gps},{v.real:.4f},{v.imag:.4f}\n" for name, z, gps, v in columns)
-        (folder / "stakes.csv").write_text("id,x,y,gps,vx_m_per_day,vy_m_per_day\n" + "".join(rows))
+        lines = ["id,x,y,gps,vx_m_per_day,vy_m_per_day\n", *rows]
+        if planted_s is not None:
+            lines = [f"{line[:-1]},{at_s}\n" for line, at_s in zip(lines, ["planted_s", *planted_s], strict=True)]
+        (folder / "stakes.csv").write_text("".join(lines))
         times = {"round_s": self.round_s, "duration_s": rounds * self.round_s}
         fixed = {"stakes": "stakes.csv", "seed": self._seed, "terrain": {"max_speed_m_per_day": self._bound}}
         (folder / "scenario.toml").write_text(tomli_w.dumps(fixed | times | settings))

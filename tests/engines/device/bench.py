@@ -116,7 +116,7 @@ class Drain(threading.Thread):
 
 
 class Computer:
-    def __init__(self, folder, scenario, row, speedup):
+    def __init__(self, folder, scenario, row, speedup, is_planted=True):
         self.id, self._speedup = scenario.stakes.ids[row], speedup
         self.folder = folder = folder / self.id
         folder.mkdir()
@@ -126,8 +126,8 @@ class Computer:
         devices = {"data": "data"} | {cable.path.name: cable.path.name for cable in self.cables}
         self.config = folder / "stake.toml"
         self.config.write_text("unsigned = true\n" + config_text(scenario, self.id, devices))
-        self.reports = []
-        self.boot()
+        self.reports, self.process = [], None
+        self.boot() if is_planted else self.radio.unplug()
 
     def command(self, *arguments):
         return [sys.executable, "-m", "icestake", "stake", str(self.config), *map(str, arguments)]
@@ -160,7 +160,7 @@ class Computer:
 
 
 class Bench:
-    def __init__(self, folder, scenario, speedup):
+    def __init__(self, folder, scenario, speedup, unplanted=()):
         self.scenario, self.clock = scenario, Clock(scenario.start, speedup)
         self._emulator = Emulator(dataclasses.replace(scenario, round_s=POLL_S))
         rows = np.arange(len(scenario.stakes))
@@ -169,7 +169,7 @@ class Bench:
         self._noise = np.random.default_rng(1)
         self._step = int(self.clock.now_s() / POLL_S * SLOTS)
         self.traffic = [[] for _ in rows]  # the time and size of all that each radio was handed
-        self.computers = [Computer(folder, scenario, row, speedup) for row in rows]
+        self.computers = [Computer(folder, scenario, row, speedup, row not in unplanted) for row in rows]
         self.drain = Drain([each.radio for each in self.computers], self.clock)
         self.drain.start()
 
