@@ -1,10 +1,12 @@
 import cmath
 import math
 
+import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from icestake.stake.publish.lean import PRIOR, lean
 from icestake.stake.publish.velocity import FORGET_ROUNDS, INDEPENDENT_ROUNDS, PLAUSIBLE, TURN, VelocityFit
 from tests.stake.net import MODEL, ROUND_S
 
@@ -86,3 +88,20 @@ def test_in_silence_a_region_on_a_known_heading_grows_no_faster_and_still_covers
     truth = cmath.rect(next_speed * BOUND, math.pi / 2 + veer * TURN * doubt)
     assert abs(truth - velocity) <= silent_growth * 1.000001 and abs(truth - estimate) <= growth * 1.000001
     assert silent_growth < BOUND if doubt <= 0.3 else silent_growth <= BOUND * 1.000001
+
+
+@pytest.mark.parametrize(("variance", "turn"), [(1.0, 0.0), (1.0, 1.0), (3.0, 0.0), (0.3, 0.5)])
+def test_a_lean_saves_no_more_than_the_fastest_ice_leaves_in_nine_cases_of_ten(variance, turn):
+    """The stake's track shows half the bound, in units of which its deviation is a third of `variance`'s root."""
+    rng, sigma, slack_m, left_m, run_m = np.random.default_rng(1), math.sqrt(variance) / 3, 1.15, 1.5, 4.0
+    moved_m, saved_m = lean(0.5 + 0j, sigma**2, cmath.rect(0.5, turn), 1.0, slack_m, left_m)
+    assert 0 <= saved_m <= moved_m <= slack_m and (saved_m > 0.1 or turn or variance > 1)
+    share = 1 / (1 + (sigma / PRIOR) ** 2)
+    true = 0.5 * share + sigma * math.sqrt(share) * (rng.normal(size=(4000, 2)) @ [1, 1j])
+    error = 0.8 * (rng.normal(size=(4000, 2)) @ [1, 1j])
+    missed_m = abs(run_m * true / abs(true) + error - cmath.rect(moved_m, turn))
+    assert np.mean(missed_m <= run_m + left_m - saved_m) > 0.9
+
+
+def test_a_track_that_points_away_from_the_velocity_earns_no_lean():
+    assert lean(-0.5 + 0j, 0.1, 0.5 + 0j, 1.0, 1.15, 1.5) == (0, 0) == lean(0j, 0.1, 0.5 + 0j, 1.0, 1.15, 1.5)

@@ -140,8 +140,9 @@ class Outbox:
         return len(item.body) + (0 if item.kind in taken else wire.SECTION_BYTES) + name_bytes
 
     def within(self, items: list[Item], room: int) -> list[Item]:
-        """As many from the front as fit."""
-        return [item for item, total in zip(items, accumulate(map(self.size, items)), strict=True) if total <= room]
+        """As many from the front as fit, and any belief, without which a newcomer's links would be of no use."""
+        totals = accumulate(map(self.size, items))
+        return [item for item, total in zip(items, totals, strict=True) if total <= room or item.kind == wire.BELIEF]
 
     def take(self, items: list[Item], room: int) -> tuple[bytes, list[Item]]:
         """Sections that fit in `room`, from the front of `items`, and the items left over."""
