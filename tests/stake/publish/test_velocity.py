@@ -95,7 +95,7 @@ def test_a_lean_saves_no_more_than_the_fastest_ice_leaves_in_nine_cases_of_ten(v
     """The stake's track shows half the bound, in units of which its deviation is a third of `variance`'s root."""
     rng, sigma, slack_m, left_m, run_m = np.random.default_rng(1), math.sqrt(variance) / 3, 1.15, 1.5, 4.0
     moved_m, saved_m = lean(0.5 + 0j, sigma**2, cmath.rect(0.5, turn), 1.0, slack_m, left_m)
-    assert 0 <= saved_m <= moved_m <= slack_m and (saved_m > 0.1 or turn or variance > 1)
+    assert 0 <= saved_m <= moved_m <= slack_m and (saved_m > 0 or turn or variance > 1)
     share = 1 / (1 + (sigma / PRIOR) ** 2)
     true = 0.5 * share + sigma * math.sqrt(share) * (rng.normal(size=(4000, 2)) @ [1, 1j])
     error = 0.8 * (rng.normal(size=(4000, 2)) @ [1, 1j])

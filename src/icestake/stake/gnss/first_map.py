@@ -11,6 +11,7 @@ from icestake.stake.model import Model
 
 WORD_ROUNDS = 38  # from the first beacons. Along a strip, an offset took 21 to show, and word of it 16 to come 2.4 km
 LEAST_ROUNDS = 6  # from the anchors' own test, which takes longer in crowded air
+RESTED_ROUNDS = 4  # without a new beacon, before a small survey has heard of all. A sprint repeats none that was lost
 
 
 class FirstMap:
@@ -29,7 +30,8 @@ class FirstMap:
             return False
         if now_s <= self._due_s and self._is_proven:
             self._due_s = -math.inf
-        return now_s > self._due_s or not beacons.may_be_more
+        has_rested = beacons.is_late or now_s > beacons.grown_s + RESTED_ROUNDS * round_s
+        return now_s > self._due_s or (has_rested and not beacons.may_be_more)
 
     @property
     def _is_proven(self) -> bool:
