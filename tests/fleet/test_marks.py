@@ -71,6 +71,7 @@ def test_a_new_mark_replaces_the_old_and_leaves_the_rest_of_the_file(files):
         (2, [LATITUDE, f"-{LONGITUDE}", "--time", TIME], "outside the survey's box"),
         (2, ["N 46 29.964", "E 8 01.433", "--time", TIME], "rounded to 1.9 m"),
         (2, [LATITUDE, LONGITUDE], "give --time"),
+        (2, [LATITUDE, LONGITUDE, "--time", "2127-07-03T01:00Z"], "has not come yet"),
         (2, [LATITUDE], "LATITUDE and LONGITUDE"),
         (0, [LATITUDE, LONGITUDE, "--time", TIME], "only a GPS stake"),
     ],

@@ -277,6 +277,22 @@ def test_the_age_is_exact_again_once_a_neighbour_vouches_for_the_time():
     assert restarted.vouch(estimate._replace(age_s=660.0)).age_s == 660
 
 
+@pytest.mark.parametrize("is_proven", [False, True])
+def test_the_age_is_not_too_young_after_a_clock_that_dated_evidence_ahead_is_mended(is_proven):
+    """Unless the first life has a proof, its evidence is from 1,000 s, and not from 9,000 s."""
+    model, disk = model_of(DataSheet(), BOX, 60.0), MemoryDisk("a")
+    first, estimate = Timekeeper(model, disk, 1, 9000.0), Estimate(0, 0.0, 0, 0, 0, 0, 0, (CIRCLE,))
+    first.wake(9000.0, 0.0, [], [Fix(9000.0, 0.0, 0.0, 9000.0)] * is_proven)
+    first.vouch(estimate)
+    disk.commit(Changes(evidence_s=9000.0))
+    second = Timekeeper(model, disk, 1, 9600.0)
+    second.wake(9600.0, 0.0, [], [])
+    second.vouch(estimate._replace(age_s=600.0))
+    second.wake(9660.0, 60.0, [], [Fix(9660.0, 0.0, 0.0, 9660.0)])
+    age_s = second.vouch(estimate._replace(age_s=660.0)).age_s
+    assert age_s == 660 if is_proven else 8660 <= age_s <= 9660
+
+
 @pytest.mark.parametrize(("evidence_s", "least_s"), [(4000.0, 220), (4400.0, 120)])
 def test_a_stake_that_has_heard_others_but_has_no_evidence_counts_from_its_boot(evidence_s, least_s):
     def age_s(keeper, since_s):

@@ -1,5 +1,6 @@
 """`icestake mark`."""
 
+from contextlib import nullcontext, suppress
 from datetime import datetime, timedelta
 from pathlib import Path
 
@@ -45,16 +46,19 @@ def command(
         count = mark_fleet(target, read_marks(source), source)
         return click.echo(f"Wrote {count:,} marks in {target}. Copy each of those stakes' files to it, and restart it.")
     config = load_config(target)
-    is_running = control_socket.is_there(config.disk)
+    stakes_time = None
+    if is_running := control_socket.is_there(config.disk):
+        with suppress(LaterError) if time or source else nullcontext():
+            t_s = control_socket.request(config.disk, do="status")["t_s"]
+            stakes_time = config.start + timedelta(seconds=round(t_s))
     if source:
         if (mark := read_marks(source).get(config.told.id)) is None:
             raise UserError(f"{source} has no mark for stake {config.told.id!r}")
-    elif time or is_running:
-        time = time or config.start + timedelta(seconds=round(control_socket.request(config.disk, do="status")["t_s"]))
+    elif time := time or stakes_time:
         mark = parse_mark(str(latitude), str(longitude), time)
     else:
         raise UserError("no running stake can be reached to date the mark by; give --time, or run this as root")
-    (config,) = write_marks({target: mark})
+    (config,) = write_marks({target: mark}, stakes_time)
     click.echo(f"Wrote the mark in {target}.")
     try:
         answer = control_socket.request(config.disk, do="mark", mark=config.told.mark) if is_running else None

@@ -4,7 +4,7 @@ import os
 import re
 import tomllib
 from collections.abc import Mapping
-from datetime import datetime
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from xml.etree import ElementTree
 
@@ -20,6 +20,7 @@ from icestake.world.sheet import read_sheet
 
 DEGREE_M = 111_000.0
 COARSEST_M = 0.35  # of a last digit. Rounding then adds a third of the 0.3 m that a mark is good to by default
+_MOST_AHEAD = timedelta(minutes=10)  # of this computer's clock
 _NUMBER = r"\d+(?:\.\d+)?"
 _ANGLE = re.compile(rf"([-+NSEW]?) *({_NUMBER})(?: +({_NUMBER}))?(?: +({_NUMBER}))? *([NSEW]?)")
 _SIGNS = str.maketrans(dict.fromkeys("°º'\"\N{PRIME}\N{DOUBLE PRIME}:", " ") | {"\N{MINUS SIGN}": "-", ",": "."})
@@ -84,9 +85,9 @@ def _waypoints(path: Path) -> list[tuple[str, ...]]:
     ]
 
 
-def write_marks(marks: Mapping[Path, MarkTable]) -> list[Config]:
+def write_marks(marks: Mapping[Path, MarkTable], stakes_time: datetime | None = None) -> list[Config]:
     """By each stake's file, which keeps its other lines and its owner. If one is refused, none is written."""
-    texts = {path: _with_mark(path, mark) for path, mark in marks.items()}
+    texts = {path: _with_mark(path, mark, stakes_time) for path, mark in marks.items()}
     for path, text in texts.items():
         try:
             before = path.stat()
@@ -99,9 +100,16 @@ def write_marks(marks: Mapping[Path, MarkTable]) -> list[Config]:
     return [load_config(path) for path in texts]
 
 
-def _with_mark(path: Path, mark: MarkTable) -> str:
-    if not load_config(path).devices.gps:
+def _with_mark(path: Path, mark: MarkTable, stakes_time: datetime | None) -> str:
+    """A survey that has yet to start may be a rehearsal, whose marks are dated on its first day."""
+    if not (config := load_config(path)).devices.gps:
         raise UserError(f"{path} names no receiver in devices.gps, and only a GPS stake has a mark")
+    now = max(filter(None, (datetime.now(UTC), stakes_time)))
+    if mark.time > (config.start + timedelta(days=1) if now < config.start else now + _MOST_AHEAD):
+        raise UserError(
+            f"the mark of {config.told.id!r} is dated {mark.time.astimezone(UTC):%Y-%m-%d %H:%M} UTC, which has not "
+            f"come yet: it is {now:%Y-%m-%d %H:%M} UTC. Check its date and time zone, and this computer's clock"
+        )
     text = _TABLE.sub("", read_bytes(path).decode("utf-8-sig")).rstrip() + "\n"
     if "mark" in tomllib.loads(text):
         raise UserError(f"{path} has a mark that is not in a table [mark] of its own; remove that first")

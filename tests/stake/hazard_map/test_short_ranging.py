@@ -102,6 +102,23 @@ def test_links_that_failed_while_their_far_ends_were_silent_are_tried_again_befo
     assert links.failing() == peers
 
 
+@pytest.mark.parametrize("is_heard", [True, False])
+def test_a_failing_link_that_is_heard_is_cut_by_the_deadline_though_bytes_pay_for_few_tries(is_heard):
+    peers = [SimpleNamespace(address=each, link=SimpleNamespace(at=lambda _: 30, t_s=0)) for each in range(4)]
+    for peer in peers:
+        peer.heard_s = peer.arrived_s = peer.asked_s = peer.awaited_s = peer.pulsed_s = 0
+    alarms = Alarms()
+    links = UnrangedLinks(SimpleNamespace(peers=dict(enumerate(peers)), absent_s=HOUR_S), alarms, MODEL, set)
+    for number in range(1, 28):
+        asked = peers[:1] * (number % 7 == 1)
+        for peer in asked:
+            peer.asked_s = number * 60
+        for peer in peers[not is_heard :] * (number % 5 == 0):
+            peer.heard_s = peer.arrived_s = number * 60
+        links.review(number * 60, asked, [])
+    assert alarms.standing == ({(0, "cut")} if is_heard else set())
+
+
 def test_a_stake_that_cannot_be_ranged_is_cut_within_30_rounds_under_heavy_loss(tmp_path):
     for seed in (1, 2, 3):
         plot = Plot(5, 4, lambda z: 0.5 + 0 * z, seed=seed)

@@ -19,6 +19,7 @@ _SLOT = "clock"
 _ENTRY = struct.Struct("<7d")
 _WAKE = struct.Struct("<2d")
 _LEAD = Slot("clock lead", "<d")
+UNPROVEN = Slot("unproven evidence", "<?")  # it has a row while the newest evidence bears a date that nothing proved
 
 
 class Entry(NamedTuple):

@@ -79,6 +79,7 @@ class Timekeeper:
             0,
         )  # by a neighbour without that proof; and until when it is owed
         self._has_gone_back = False  # by taking another time
+        self._is_misdated = bool(logbook.UNPROVEN.load(disk))  # its newest evidence may be
         self._ran_s = math.inf  # the earliest time at which a reading shows it running
         self._merit = merit_of(self.now_s, is_guess)
         self._evidence_s: float | None = None
@@ -276,6 +277,10 @@ class Timekeeper:
 
     def vouch(self, estimate: Estimate) -> Estimate:
         """The estimate with an epoch that never falls, and aged for all the time that may have passed unseen."""
+        is_misdated = not self._is_proven and self.now_s - estimate.age_s > self.tolerance_s
+        if is_misdated != self._is_misdated and estimate.age_s <= self._timer_s + _STEP_S:  # it is from this life
+            self._is_misdated = is_misdated
+            logbook.UNPROVEN.store(self._disk, [(True,)] * is_misdated)
         was_placed, self._is_placed = self._is_placed, estimate.region[0].a < self._survey_radius_m
         if abs(self.now_s - estimate.age_s - self._first_s) > _STEP_S:
             self._doubt_s = max(self._doubt_s, 0.0)
@@ -344,7 +349,8 @@ class Timekeeper:
     def _prove(self) -> None:
         self._is_proven, self._kept_from_s = True, min(self._kept_from_s, self._timer_s - self.now_s)
         if self._round > 1 and not self._has_gone_back:  # else its evidence may bear a date from another time
-            self._doubt_s = min(self._doubt_s, 0.0)
+            misdated_s = (logbook.stored_evidence_s(self._disk) or 0.0) * self._is_misdated  # it may be from the start
+            self._doubt_s = min(self._doubt_s, max(misdated_s, 0.0))
 
     def _shift(self, by_s: float) -> None:
         self._offset_s += by_s

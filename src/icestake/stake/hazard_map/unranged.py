@@ -23,6 +23,7 @@ USUAL_TRIES = 2  # at an appointment: a second try takes a fifteenth of the ener
 BURST_ROUNDS = 7  # each of those may wait so long for bytes
 PROBING_ROUNDS = 30  # from a link's first failure
 DEADLINE_ROUNDS = 20  # a link that is heard, and has failed for so long, is cut after MOST_TRIES at any loss
+STARVED_ROUNDS = 4  # ... or after SUSPECT_TRIES, if it has then waited so long for the bytes of another
 CHANCE = 1e-6  # the most that lost exchanges may explain of an alarm
 SHARED_LOSS = 0.05  # the chance that one collision, or a missed appointment, takes all the tries of a wake
 MOST_OUTAGES = 2  # of one stake's links, so many may begin or end together
@@ -89,6 +90,9 @@ class UnrangedLinks:
             if each.peer.awaited_s > each.noted_s + THIN_LULL_SHARE * self._neighbours.absent_s:
                 each.excused = each.tries
             each.noted_s = each.peer.heard_s
+        raised = [each.peer for each in self._failures.values() if each.is_raised]
+        if any(peer in answered for peer in raised):  # whatever stopped them all may be over
+            self.to_probe += [peer for peer in raised if peer not in asked]
         for place, peer in enumerate(asked):
             if peer in answered:
                 if peer not in asked[:place]:
@@ -125,7 +129,8 @@ class UnrangedLinks:
             if len(answers) < CONTROL_SHARE * open_tries or not all(each.is_singled_out for each in suspects):
                 self.to_probe += self._control(suspects)
         for each in fresh:
-            if now_s >= each.first_s + DEADLINE_ROUNDS * self._model.round_s and self._has_failed_enough(each):
+            is_due = now_s >= each.first_s + DEADLINE_ROUNDS * self._model.round_s
+            if is_due and (self._has_failed_enough(each) or self._is_starved(each, now_s)):
                 self._raise(each)
             most = MOST_TRIES if each.is_heard else COMPANY_TRIES if has_company else SUSPECT_TRIES
             is_untried = each.is_heard and each.tries_since_heard < SUSPECT_TRIES
@@ -134,8 +139,8 @@ class UnrangedLinks:
         if self._has_appointments:
             return
         lately_s = now_s - BURST_ROUNDS * self._model.round_s
-        raised = (each for each in self._failures.values() if each.is_raised and each.peer.asked_s > lately_s)
-        self.to_probe += [each.peer for each in raised if each.tries % BURST_TRIES]
+        retried = (each for each in self._failures.values() if each.is_raised and each.peer.asked_s > lately_s)
+        self.to_probe += [each.peer for each in retried if each.tries % BURST_TRIES]
 
     def failing(self) -> list[Peer]:
         """Links that are heard, fail more often than the data sheet explains, and have no alarm yet."""
@@ -217,6 +222,12 @@ class UnrangedLinks:
         is_unlikely = max(self._loss, self._least_loss) ** failure.tries_since_heard <= CHANCE
         is_spent = failure.tries >= MOST_TRIES and failure.tries_since_heard >= SUSPECT_TRIES
         return failure.heard_s > failure.ripe_s and (is_unlikely or is_spent)
+
+    def _is_starved(self, failure: _Failure, now_s: float) -> bool:
+        """Whether a link that keeps failing is heard, and cannot be tried. No verdict would ever come."""
+        asked_s = failure.peer.asked_s
+        is_heard = failure.tries_since_heard > 0 and failure.heard_s > asked_s
+        return is_heard and failure.tries >= SUSPECT_TRIES and now_s >= asked_s + STARVED_ROUNDS * self._model.round_s
 
     def _raise(self, failure: _Failure) -> None:
         failure.is_raised = True
