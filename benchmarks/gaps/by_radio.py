@@ -50,7 +50,7 @@ def _is_under(middles: list[complex], places: np.ndarray) -> np.ndarray:
 def _score(trial: Trial, slip: float) -> np.ndarray:
     """For each rule: gaps of which some part is clear, all gaps, and the share of the stakes under bars."""
     season = draw(trial.seed, _STAKES, trial.day, 0, 60, trial.data)
-    season.settings |= {"fault": [], "crevasse": trial.gaps(season.stakes.xy, slip)}
+    season.settings.update(fault=[], crevasse=trial.gaps(season.stakes.xy, slip))
     with tempfile.TemporaryDirectory() as folder:
         scenario = load_scenario(season.write(Path(folder)))
     first, last = (scenario.ice.positions(t_s) @ (1, 1j) for t_s in (0.0, trial.day * DAY_S))

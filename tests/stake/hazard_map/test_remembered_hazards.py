@@ -8,19 +8,22 @@ from icestake.field.survey import Survey
 from tests.stake.hazard_map.test_cracks import BANKS, HOUR_S, LINE, Glacier, crash, move
 
 
-@pytest.mark.parametrize("is_later", [False, True], ids=["that day", "as a day later"])
+@pytest.mark.parametrize(
+    ("gap_h", "wipe_h", "on_h", "hours", "round_s"),
+    [(1, 2, 3, 4.2, 60), (5, 10, 34, 40, 300)],
+    ids=["that day", "a day later"],
+)
+@pytest.mark.usefixtures("never_told_of_planting")
 def test_a_new_handheld_bars_a_gap_whose_district_was_wiped_while_all_other_stakes_restarted(
-    tmp_path, request, is_later
+    tmp_path, gap_h, wipe_h, on_h, hours, round_s
 ):
     """Only stakes over two ranges east of it keep their disks."""
-    if is_later:
-        request.getfixturevalue("vouching_after_wipes")
     near, far = {"box": [-99, -99, 400, 999]}, {"box": [400, -99, 999, 999]}
-    faults = [move([3, 0], hour=1), crash(2, "empty", near), crash(2, "keep", far)]
-    glacier = Glacier(tmp_path, 4.2, faults, on_h=3, columns=12)
+    faults = [move([3, 0], hour=gap_h), crash(wipe_h, "empty", near), crash(wipe_h, "keep", far)]
+    glacier = Glacier(tmp_path, hours, faults, on_h=on_h, columns=12, round_s=round_s)
     assert not Survey([glacier.run]).at().ground().clear.intersection(LINE).length
-    assert not any(clear.intersection(LINE).length for clear in glacier.clear(3))
-    assert glacier.clear(3)[-1].area
+    assert not any(clear.intersection(LINE).length for clear in glacier.clear(on_h))
+    assert glacier.clear(on_h)[-1].area
 
 
 @pytest.mark.usefixtures("vouching_after_wipes")
