@@ -90,6 +90,6 @@ def test_no_hour_passes_the_budget_whenever_a_greedy_sprinter_loses_its_disk(rou
 
 
 def test_receivers_without_marks_open_nothing_until_word_of_all_could_have_come(tmp_path):
-    scenario = Plot(7, 7, np.ones_like, receivers=6).scenario(tmp_path, 12, gps={"mark_sigma_m": 1000})
+    scenario = Plot(7, 7, np.ones_like, receivers=6).scenario(tmp_path, 26, gps={"mark_sigma_m": 1000})
     usable = judged(scenario, tmp_path).series["usable_share"]
     assert not usable[:4].any() and usable[-1] > 0.9
