@@ -141,6 +141,7 @@ class Incarnation:
             planner.rouse(Effort.THOUGHT)
         if self._model.sheet.radio.collisions:
             load = self.ledger.load
+            load.is_listener, load.is_backbone = neighbours.listens, neighbours.backbone.is_member
             is_hub = load.is_hub or (neighbours.crowded and not (neighbours.listens or load.hushed))
             self._budget.hear((message.sender for message in messages), is_hub, load.refillers, rounds)
         if clock.owes_word:
@@ -375,7 +376,6 @@ class Incarnation:
             return True
         if not neighbours.crowded or self.anchors.station.fitted:
             return False
-        if self.ledger.load.jammed and neighbours.listens:  # it may never hear all the lists that would deny it
-            is_listed = any(self.anchors.frame.is_listed(peer, self._address) for peer in neighbours.peers)
-            return self.ledger.load.hushed or (self._now_s > self._books.listened_until_s and not is_listed)
+        if neighbours.backbone.is_declared:
+            return neighbours.listens
         return self._now_s > self._books.listened_until_s and not neighbours.table[:, MUTUAL].any()

@@ -41,6 +41,7 @@ class Reception:
         self._neighbours, self._outbox, self._ledger, self._crowd = neighbours, outbox, ledger, crowd
         self._anchors, self._belief, self._censor, self._round_s = anchors, belief, censor, model.round_s
         self._displacement, self._hears_beliefs = displacement, hears_beliefs
+        self._earshot_m = model.sheet.radio.range_m
         self.missed: int | None = None  # the first round that some neighbour has not heard
         self._repeated, self._stride = -REPEAT_ROUNDS, Stride(model.round_s)
         self._bodies: list[tuple[Peer, bytes, float]] = []
@@ -65,6 +66,8 @@ class Reception:
         peers, absent_s = neighbours.peers, now_s - neighbours.absent_s
         self._stride.note(neighbours.round, now_s)
         has_newcomer = False
+        for outsider in neighbours.count(messages, self._anchors.station.fitted):
+            self._drop(outsider)
         for message in messages:
             sender, boot, t_s, altitude, body, has_gps, _, _, spacing, serial, _, _ = message
             for_ledger = body[2 : 2 + body[1]] if len(body) > 1 and body[0] == wire.LEDGER else b""
@@ -139,6 +142,8 @@ class Reception:
         """News of an anchor vouches for a place only as far as fresh ranges carry it."""
         if peer.flat_m and not (self._belief.adrift or self._neighbours.is_in_doubt(peer)):
             self._anchors.beacons.hear(body, peer.flat_m)
+        elif self._neighbours.backbone.is_listener and not (self._belief.modes or self._belief.adrift):
+            self._anchors.beacons.hear(body, self._earshot_m)  # it passes none on, and has no place to vouch for
 
     def _greet(self, message: wire.Message, peer: Peer | None, is_reborn: bool, now_s: float) -> Peer | None:
         """Takes a stranger, or a peer that has restarted or been away. Returns None if a stranger stays one."""

@@ -163,7 +163,7 @@ class Belief:
             rows[MOMENTUM][:] *= CROWD_MOMENTUM_M / momentum_m
         twin = self.modes[-1] if mode is self.modes[0] else self.modes[0]
         choice.links, misfit, self.misfit, mode.local_m2, curved_m2 = self._messages.relax(
-            mode, not choice.confirmed, twin
+            mode, not choice.confirmed, twin, is_young=not self._settled
         )
         if not (stands := may_stand and errors.stands(mode, misfit)):
             self._correct(mode)

@@ -20,6 +20,7 @@ MAX_LOBES = 8
 BASIN = 0.13  # of the radio's range: places this close are one mode
 LENIENT = 0.03  # of the radio's range: a mode is ruled out by gross misses only, never by many small ones
 PINNED, LEAST_ACROSS = 4.0, 0.25  # a link's deviations; and two links that meet at 41 degrees
+SHARP_PEERS, SHARP = 3, 0.55  # a peer is heeded less once it is a tenth wider than so many others
 MAX_HEARSAY = 2  # hops over which modes may rest on the neighbours' word alone
 
 
@@ -44,11 +45,20 @@ class Messages:
         """See `product.keep_momentum`."""
         keep_momentum(self._neighbours.table, self._neighbours.clouds, momentum, rounds, stepped)
 
-    def relax(self, mode: Mode, many_modes: bool, twin: Mode) -> tuple[int, float, float, float, float]:
-        """See `product.relax`."""
+    def relax(
+        self, mode: Mode, many_modes: bool, twin: Mode, is_young: bool = False
+    ) -> tuple[int, float, float, float, float]:
+        """See `product.relax`. Where frames collide, steps are few, so one that `is_young` leans on its sharp peers.
+
+        The anchors' precision then spreads outwards, and need not diffuse. The particles follow any weights.
+        """
         core, rows = bool(self.flags & CORE), mode.rows
         other = twin.rows[TOLD][0]
-        return relax(rows[TOLD], mode.width_m, core, many_modes, other, *self._links, rows[MOMENTUM], rows[STEP])
+        width_m = mode.width_m
+        if is_young and self._model.sheet.radio.collisions:
+            widths_m = sorted(self._neighbours.table[self.placed(1), WIDTH].tolist())
+            width_m = min(width_m, SHARP * widths_m[SHARP_PEERS - 1]) if len(widths_m) > SHARP_PEERS else width_m
+        return relax(rows[TOLD], width_m, core, many_modes, other, *self._links, rows[MOMENTUM], rows[STEP])
 
     def witnesses(self, cloud: Cloud) -> tuple[int, int]:
         """The confirmed peers whose range fits a cloud, and those whose range cannot."""

@@ -102,7 +102,7 @@ class UnrangedLinks:
                 failure.peer, failure.tries = peer, failure.tries + 1
                 failure.tries_since_heard += failure.is_heard
                 failure.wakes += peer not in asked[:place]
-                self.doubts_own_links |= failure.tries == SUSPECT_TRIES
+                self.doubts_own_links |= failure.tries == self._stirring_tries
                 if failure.tries == COMPANY_TRIES:
                     failure.ripe_s = now_s
         if not self._failures:
@@ -118,7 +118,8 @@ class UnrangedLinks:
         is_local = len(sound) >= max(FEWEST_SOUND, SOUND_SHARE * len(suspects))
         has_company = is_local and len(suspects) > 1
         is_telling = any(each.is_heard and each.tries >= COMPANY_TRIES and not each.is_raised for each in suspects)
-        if (has_company or is_telling) and self._warned_s < min(each.first_s for each in suspects):
+        is_calling = has_company and sum(each.tries >= self._stirring_tries for each in suspects) > 1
+        if (is_calling or is_telling) and self._warned_s < min(each.first_s for each in suspects):
             self._warned_s, self._checks, self.doubts_neighbours_links = now_s, 1, True
         elif is_telling and self._checks < CHECKS and now_s > self._warned_s + CHECK_ROUNDS * self._model.round_s:
             self._warned_s, self._checks, self.doubts_neighbours_links = now_s, self._checks + 1, True
@@ -141,6 +142,11 @@ class UnrangedLinks:
         lately_s = now_s - BURST_ROUNDS * self._model.round_s
         retried = (each for each in self._failures.values() if each.is_raised and each.peer.asked_s > lately_s)
         self.to_probe += [each.peer for each in retried if each.tries % BURST_TRIES]
+
+    @property
+    def _stirring_tries(self) -> int:
+        """After so many failures, other links are checked. In a jammed crowd, fewer would let the checks feed on it."""
+        return COMPANY_TRIES if self._model.sheet.radio.collisions and self._neighbours.crowded else SUSPECT_TRIES
 
     def failing(self) -> list[Peer]:
         """Links that are heard, fail more often than the data sheet explains, and have no alarm yet."""

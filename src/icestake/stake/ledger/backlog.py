@@ -67,6 +67,7 @@ class Load:
         self.late = False  # in such a crowd, a refill needs a try in every round
         self.needs_air = False  # the map must wait
         self.is_hub = False  # it needs a backbone stake's share of that air
+        self.is_backbone = self.is_listener = False  # of a crowd whose frames collide; the stake keeps these current
         self.refillers = 0  # on a slow channel: the stakes in earshot that are pressed, if this one is
         self.keeps_quiet = False  # it can take no readings, and leaves the air to those that stakes took before
         self.uncollected_s = 0.0  # the age of its oldest uncollected reading
@@ -90,7 +91,8 @@ class Load:
         if len(self._senders.lives) != self.census:
             self._take_census()
         self._links, self.uncollected_s = len(book.tallies), max(now_s - book.oldest_s, 0.0)
-        self.rated_limit_bytes = self._hub_bytes if len(book.tallies) > CROWD else self._own_bytes
+        has_many = len(book.tallies) > CROWD or self.is_backbone
+        self.rated_limit_bytes = self._hub_bytes if has_many else self._own_bytes
         self.lasting_limit_bytes = self.rated_limit_bytes * self._delivered_share(book)
         share, self.rises_s = 1.0, math.inf
         if now_s < FIRST_HOUR_S:
@@ -118,7 +120,7 @@ class Load:
             outbox.hush(hushed)
         self.late = self.jammed and any(link.is_late(now_s, self._round_s) for link in outbox.links.values())
         self.saving |= self.late or hushed
-        self.is_hub = self.late or (hushed and len(book.tallies) > CROWD) or (self.pressed and self._takes_turns)
+        self.is_hub = self.late or (hushed and has_many) or (self.pressed and self._takes_turns)
         if self._takes_turns:
             is_refill = (self.late or hushed) and not self.has_air_for_all
             self._turn_rounds = (TAKER_TURN if self._is_taker(now_s) else GIVER_TURN) if is_refill else QUEUE_TURN

@@ -226,6 +226,12 @@ class Ledger:
         return min(exchange.outbox.due_s, exchange.spares.due_s, self.copies.due_s, self._roll_call.due_s)
 
     @property
+    def only_offers(self) -> bool:
+        """Whether all that it has to say is new measured readings, which nothing uses until they are answered."""
+        exchange = self._exchange
+        return bool(exchange and exchange.outbox.only_offers and not (self._announcements or self.load.saving))
+
+    @property
     def announcing(self) -> bool:
         """Whether some neighbour may not have seen the stamp yet."""
         return self._announcements > 0
@@ -300,7 +306,7 @@ class Ledger:
         if self.load.is_counting:
             return set()
         most = 0 if supply is Supply.POOR or self.load.behind else MAX_BACKLOG
-        if self.load.saving or self.backlog > most or self.overdue(now_s):
+        if self.load.saving or self.backlog > most or (self.overdue(now_s) and not self.load.is_listener):
             return set()
         return {each for each in peers if not (self.unconfirmed_with(each) or senders.is_refilling(each))}
 

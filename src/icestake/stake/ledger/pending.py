@@ -337,6 +337,11 @@ class Outbox:
         return (now_s - min(queue)[0]) / self._round_s + sum(size for _, size in queue) / self._means.delivered_bytes
 
     @property
+    def only_offers(self) -> bool:
+        is_owed = any(link.doubted_s > NEVER or link.asking for link in self.links.values())
+        return not (is_owed or self._answers or self._has_submissions)
+
+    @property
     def is_spread(self) -> bool:
         """Whether submissions wait for several peers."""
         links = self.links.values()

@@ -11,6 +11,7 @@ BACKBONE = 16  # the stakes of lowest address are the peers of a whole crowd ...
 LISTENER_WEIGHT = 0.25  # ... and each of the others needs this much of what one of them does
 CENSUS_ROUNDS = 60  # a stake counts for one to two such periods after it was heard
 MAX_COUNTED = 1024
+TALKING_ROUNDS = 3  # a hub leaves air only to those that it has heard so lately
 
 
 class Air:
@@ -22,6 +23,7 @@ class Air:
         self._own, self._bytes_per_s = own_address, bandwidth_bps / 8
         self._heard: set[int] = set()
         self._heard_lately: set[int] = set()
+        self._talkers: dict[int, int] = {}  # the round in which each was last heard
         self._lower = self._round = 0
 
     def hear(self, senders: Iterable[int], is_hub: bool = False, refillers: int = 0, rounds: int = 1) -> None:
@@ -33,18 +35,22 @@ class Air:
         if self._round % CENSUS_ROUNDS < rounds:
             self._heard, self._heard_lately = self._heard_lately, set()
             self._lower = sum(sender < self._own for sender in self._heard)
+        self._talkers = {each: at for each, at in self._talkers.items() if at > self._round - TALKING_ROUNDS}
         for sender in senders:
             if sender not in self._heard and len(self._heard) < MAX_COUNTED:
                 self._heard.add(sender)
                 self._lower += sender < self._own
             if sender in self._heard:
                 self._heard_lately.add(sender)
+                self._talkers[sender] = self._round
 
     def share_bytes_per_s(self, wanted_bytes_per_s: float, load: float = LOAD) -> float:
         """What this stake may send, when every stake would like to send this much, and all may make that `load`."""
         bytes_per_s = load * self._bytes_per_s
         backbone = min(len(self._heard) + 1, self._refillers or BACKBONE)
         listeners = len(self._heard) + 1 - backbone
+        if self._is_hub and not self._refillers:
+            listeners = max(len(self._talkers) + 1 - backbone, 0)
         loud = min(wanted_bytes_per_s, bytes_per_s / (backbone + LISTENER_WEIGHT * listeners))
         if self._lower < BACKBONE or self._is_hub or self._refillers:
             return loud

@@ -13,10 +13,11 @@ from icestake.stake.core.particles import CLOUD_BYTES, new_clouds
 from icestake.stake.model import Model
 from icestake.stake.ports import Reading
 from icestake.stake.radio import slope, wire
+from icestake.stake.radio.backbone import Backbone
 from icestake.stake.radio.link import KEPT_READINGS, RANGE_AGAIN_M, RANGE_AGAIN_S, LinkRange, link_range
 from icestake.stake.radio.range_list import MAX_LINKS, RANGE_BITS, RangeList, mark_of
 from icestake.stake.radio.rangeability import Rangeability
-from icestake.stake.radio.spacing import CLEAR, ENOUGH_LINKS, UNTOLD, Near, spacing_of
+from icestake.stake.radio.spacing import CLEAR, ENOUGH_LINKS, LISTENER, UNTOLD, Near, spacing_of
 
 MAX_PEERS = MAX_LINKS
 MAX_STRAYS, CHOOSING_ROUNDS = 32, 60  # after a boot, any stored link may turn out to be a peer's for so long
@@ -122,6 +123,7 @@ class Neighbours:
         self._dismissed: set[int] = set()
         self._dismissed_until = 0  # a round
         self.rangeability = Rangeability(model)
+        self.backbone = Backbone(address, model.sheet.radio.collisions and not model.replayed)
         self._cells = array("d", bytes(8 * MAX_PEERS * COLUMNS))  # quicker than NumPy for one cell at a time
         self.table = np.frombuffer(self._cells).reshape(MAX_PEERS, COLUMNS)
         self.noise = new_clouds(MAX_PEERS)  # each link's error in each world, for a unit variance
@@ -171,19 +173,44 @@ class Neighbours:
     @property
     def listens(self) -> bool:
         """Whether this stake is in a crowd, and outside its backbone."""
+        if self.backbone.is_declared:
+            return self.backbone.is_listener
         return self.crowded and not self.outranks(self.address, False, self.spacing)
 
     def outranks(self, address: int, has_gps: bool = False, spacing: int = UNTOLD) -> bool:
         """Whether such a stake comes before the last of the peers."""
         is_favoured = (has_gps and address < self._gps_below) or (spacing == CLEAR and address < self._clear_below)
-        return is_favoured or address < self._highest
+        return (is_favoured or address < self._highest) and address not in self.backbone.listeners
+
+    def count(self, messages: Iterable[wire.Message], has_gps: bool) -> list[Peer]:
+        """Takes a wake's messages, before any is admitted. Returns the peers that have no place in the backbone."""
+        backbone, was_counting = self.backbone, self.backbone.is_counting
+        backbone.hear(messages, self.round, has_gps)
+        self.crowded |= backbone.is_crowd
+        self.rankings += was_counting
+        if not (backbone.is_counting or backbone.listeners):
+            return []
+        self.candidates = {each: peer for each, peer in self.candidates.items() if not self._is_outside(peer)}
+        outside = list(filter(self._is_outside, self.peers.values()))
+        for peer in outside:
+            del self.peers[peer.address]
+            self.table[peer.slot], self.links_changed, self.rankings = 0.0, True, self.rankings + 1
+            if peer.readings:
+                self._strays[peer.address] = peer.readings
+        if outside:
+            self.rank_peers()
+        return outside
+
+    def _is_outside(self, peer: Peer) -> bool:
+        is_unsure = self.backbone.is_counting and not (peer.is_proven or peer.has_gps or peer.address in self._strays)
+        return is_unsure or peer.address in self.backbone.listeners
 
     def admit(self, message: wire.Message, now_s: float) -> tuple[Peer | None, Peer | None]:
         """Considers a stake that is not a peer. Returns it as a peer if it is taken, and the peer that it ousted."""
         peer = self.candidates.get(message.sender) or Peer(message.sender, NO_SLOT, self.round, message)
         peer.altitude, peer.boot, peer.heard_s = message.altitude, message.boot, now_s
         peer.has_gps, peer.spacing = message.has_gps, message.spacing
-        return self.seat(peer, now_s, message.t_s > self.slept_s)
+        return (None, None) if self._is_outside(peer) else self.seat(peer, now_s, message.t_s > self.slept_s)
 
     def seat(self, peer: Peer, now_s: float, is_fresh: bool = True) -> tuple[Peer | None, Peer | None]:
         """As `admit`, for a candidate."""
@@ -197,7 +224,8 @@ class Neighbours:
                 return None, None
             self._oust(ousted, now_s)
         self.candidates.pop(peer.address, None)
-        peer.slot, peer.met = ousted.slot if ousted else len(self.peers), self.round
+        peer.slot = min(set(range(MAX_PEERS)).difference(each.slot for each in self.peers.values()))
+        peer.met = self.round
         self.peers[peer.address], peer.admitted_s = peer, now_s
         self.review_round = 0
         self.rank_peers()
@@ -285,6 +313,7 @@ class Neighbours:
         proven = sum(each.is_proven for each in heard)
         likely = sum(chance(each.tries) for each in heard if not each.is_proven)
         is_full = len(self.candidates) == MAX_CANDIDATES and proven == MAX_PEERS
+        is_full |= self.backbone.is_crowd
         self.crowded = is_full or proven > MAX_PEERS or proven + likely > CROWD_MARGIN * MAX_PEERS
 
     def every(self, rounds: int, phase: int = 0) -> bool:
@@ -323,7 +352,9 @@ class Neighbours:
                 self._claims_until = min(self._claims_until, self.round + CLAIMING_ROUNDS)
             if spacing != CLEAR or self.round <= self._claims_until or not self.crowded:
                 self.spacing = max(self.spacing, spacing)
-        return self.spacing
+            if self.spacing == CLEAR and self.backbone.is_listener:
+                self.backbone.join()
+        return LISTENER if self.backbone.is_listener else self.spacing
 
     def absent(self, peer: Peer, now_s: float) -> bool:
         return now_s - peer.heard_s > self.absent_s

@@ -28,6 +28,7 @@ _RANK_PER_ROUND_WAITED = 0.5
 _RANK_OF_RIDERS, _RIDERS_PER_ROUND_WAITED = 10.0, 0.1  # when bytes are short, late repeats must not hold up news
 _BEACONS_AHEAD = 20.0  # a beacon that queued at each hop would come so late that stakes took themselves to be adrift
 _WELCOME_AHEAD = 8.0
+_STARVED_ROUNDS = 20  # news that has waited so long goes before a step of the mesh
 _START_ROUNDS = 15  # until then, range lists and patches matter more
 
 
@@ -121,6 +122,19 @@ class Outbox:
             due = [item for item in due if item.sends < max(item.eager, 1)]
         due.sort(key=self._urgency)
         return due, any(item.sends < item.eager for item in due)
+
+    def around_step(self, items: list[Item]) -> list[Item]:
+        """For a stake that is short of bytes: its belief, and the news that should share that frame. No late repeats.
+
+        It is empty if no belief is due, or an alarm waits. Only beacons and long delayed news go first.
+        """
+        news = [item for item in items if item.sends < item.eager]
+        step = [item for item in news if item.kind == wire.BELIEF and item.body]
+        if not step or any(_RANK[item.kind] < 0 for item in news):
+            return []
+        unsent = (item for item in news if not item.sends and item not in step)
+        first = [item for item in unsent if item.kind == wire.BEACONS or self.round - item.due >= _STARVED_ROUNDS]
+        return [*first, *step, *(item for item in news if item not in step and item not in first)]
 
     def _urgency(self, item: Item) -> float:
         rank, waited = item.rank + _RANK_PER_REPEAT * item.sends, self.round - item.due

@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 # A stake's spacing only ever moves down this list, so no two stakes can keep changing each other's.
 UNTOLD, CLEAR, HEMMED, PACKED = range(4)
+LISTENER = 7  # on air, in place of any: see `backbone`
 
 NEAR = 0.3  # of the radio's range
 APART = 0.42  # of the same: inside a wide crowd, 1 stake in 22 has none of its 16 peers so near

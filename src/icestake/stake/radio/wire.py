@@ -12,7 +12,7 @@ VERSION = 10
 _WHOLE = VERSION % 8 << 1  # a fourth bit would let a format byte pass for one of the map's kinds
 _FRAGMENT = _WHOLE | 1
 _VERSION_BITS, _SPACING_AT, _HAS_GPS = 0x1E, 5, 0x80  # in the format byte
-SERIALS = _CALM = 0x80  # the serial byte counts up to this, and has it as a flag
+SERIALS, _CALM = 0x40, 0x80  # the serial byte counts up to the first, which is also the spacing's top bit
 _HEADER = struct.Struct("<BIHBBHH")  # format, address (low, high), boot, serial, altitude, tick
 TICKS, TURNS = 0x5555, 1024  # the header's count of ticks goes round in so many, and the checksum counts its turns
 ALL_TICKS = TICKS * TURNS  # a tick runs from 1 to this, plus this if the sender's time is proven; 0 claims no time
@@ -119,7 +119,7 @@ def without_head(message: Message) -> Message:
 
 def plain_format(spacing: int) -> bytes:
     """How every whole frame of a stake without GPS begins."""
-    return bytes((_WHOLE | spacing << _SPACING_AT,))
+    return bytes((_WHOLE | spacing % 4 << _SPACING_AT,))
 
 
 def marks_of(form: int) -> tuple[bool, int]:
@@ -173,7 +173,7 @@ class Framer:
         return body
 
     def frames(self, body: bytes) -> list[bytes]:
-        self._serial = (self._serial + 1) % _CALM | _CALM * self.calm
+        self._serial = (self._serial + 1) % SERIALS | SERIALS * (self.spacing // 4) | _CALM * self.calm
         if len(body) <= self._room:
             return [self._seal(_WHOLE, body)]
         step = self._room - 1
@@ -182,7 +182,7 @@ class Framer:
 
     def _seal(self, form: int, body: bytes) -> bytes:
         low, high = self._sender & 0xFFFFFFFF, self._sender >> 32
-        form |= _HAS_GPS * self.has_gps | self.spacing << _SPACING_AT
+        form |= _HAS_GPS * self.has_gps | self.spacing % 4 << _SPACING_AT
         standing, count = divmod(max(self.tick - 1, 0), ALL_TICKS)
         tick = self.tick and 1 + count % TICKS + TICKS * standing
         data = _HEADER.pack(form, low, high, self._boot, self._serial, self.altitude, tick) + body
@@ -218,6 +218,7 @@ class Deframer:
                 body = self._join((sender, boot, serial), t_s, payload[_BODY])
             if body is not None:
                 (has_gps, spacing), calm = marks_of(form), serial >= _CALM
+                spacing += 4 * bool(serial & SERIALS)
                 fields = sender, boot, t_s, altitude, body, has_gps, tick, calm, spacing, serial % SERIALS, b"", b""
                 out.append(_new(Message, fields))
         return out

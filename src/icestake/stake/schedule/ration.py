@@ -3,16 +3,19 @@
 import math
 import zlib
 
+import numpy as np
+
 from icestake.stake.ledger.backlog import CROWD_SHARE
 from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.ledger.records import FIRST_NOTICED
 from icestake.stake.ports import ADDRESS_BYTES, DAY_S
+from icestake.stake.radio.backbone import TURN_ROUNDS
 from icestake.stake.radio.budget import Supply
-from icestake.stake.radio.neighbours import CROWD_MARGIN, MAX_PEERS, Neighbours, Peer
+from icestake.stake.radio.neighbours import MAX_PEERS, MODES, Neighbours, Peer
 
 LEAST_LINKS = 6
 GROWING = 1.07  # a crowd that seems this much larger than a round ago has not been counted yet
-UNHEARD = 0.5  # of the stakes in earshot, in each round of hellos that collide
+STARTS_IN_ROUND = 6  # so many listeners in earshot begin to range in each round
 BACKBONE_ROUNDS = 20  # the longest that a listener waits for it
 POINT_BYTES = 2.2  # of a normal point in a log
 SEASON_S = 120 * DAY_S  # intervals lengthen, up to a day, so that the room that is left would last this long ...
@@ -24,8 +27,9 @@ class Ration:
     def __init__(self, neighbours: Neighbours, ledger: Ledger) -> None:
         self._neighbours, self._load, self._senders = neighbours, ledger.load, ledger.senders
         self._can_be_refused = ledger.means.supply is not Supply.AMPLE
-        self._collides = ledger.means.shared_bps > 0
+        self._collides = neighbours.backbone.is_declared
         self._counted, self._counted_round, self._growing = 0, -1, False
+        self._turn_round = math.inf
 
     def gap_s(self, peer: Peer) -> float:
         """From one routine reading of a link to the next. Infinite if either end is full."""
@@ -57,7 +61,7 @@ class Ration:
         neighbours, load = self._neighbours, self._load
         if self._is_too_early() or load.fill >= 1.0:
             return False
-        links = sum(peer.is_proven for peer in neighbours.peers.values())
+        links = sum(peer.is_proven or (self._collides and not peer.is_beyond) for peer in neighbours.peers.values())
         return not neighbours.listens or links < max(LEAST_LINKS, MAX_PEERS * load.share(1))
 
     def _is_too_early(self) -> bool:
@@ -66,11 +70,19 @@ class Ration:
         if neighbours.round != self._counted_round:
             self._growing = load.census > GROWING * self._counted
             self._counted, self._counted_round = load.census, neighbours.round
-        if self._collides and self._growing:
-            heard_share = 1.0 - UNHEARD ** (neighbours.round - 1)
-            if load.census * neighbours.rangeability.chance(0) >= CROWD_MARGIN * MAX_PEERS * heard_share:
-                return True
+        if self._collides:
+            return neighbours.backbone.is_counting or (neighbours.listens and not self._has_turn())
         return neighbours.crowded and self._growing and (load.share(1) < 1.0 or load.jammed)
+
+    def _has_turn(self) -> bool:
+        """The backbone needs the air first, and its beliefs show that it has had it. Listeners then go in turn."""
+        neighbours = self._neighbours
+        is_placed = np.count_nonzero(neighbours.table[:, MODES]) >= LEAST_LINKS
+        if is_placed or neighbours.round >= BACKBONE_ROUNDS:
+            lot = (neighbours.address >> 8 & 0xFF) / 256
+            self._turn_round = min(self._turn_round, neighbours.round + int(lot * self._load.census / STARTS_IN_ROUND))
+        since = neighbours.round - self._turn_round
+        return since >= 0 and since % TURN_ROUNDS <= neighbours.skipped
 
     def _choose_links(self, new: list[Peer], now_s: float) -> list[Peer]:
         """Each listener ranks the backbone in an order of its own, so that their links spread evenly.
@@ -79,16 +91,22 @@ class Ration:
         """
         neighbours, load = self._neighbours, self._load
         present = [peer for peer in neighbours.present(now_s) if peer.link or load.fill_with(peer.address) < 1.0]
-        present.sort(key=lambda peer: (peer.link is None and peer.tries > 3, self._rank(peer)))
+        ranks = self._aloofness(present) if self._collides else {peer: float(self._rank(peer)) for peer in present}
+        present.sort(key=lambda peer: (peer.link is None and peer.tries > 3, ranks[peer]))
         roomy = [peer for peer in present if self._senders.fill_of(peer.address) < FIRST_NOTICED]
         first = present[: int(MAX_PEERS * min(load.share(1), 1.0))]
         chosen = {peer for peer in present if peer.link or (peer in first and peer in roomy)}
         others = sorted((peer for peer in present if peer not in chosen), key=lambda peer: peer not in roomy)
         most = LEAST_LINKS if self._can_be_refused else int(not any(peer in chosen for peer in new))
         chosen.update(others[: min(max(LEAST_LINKS - len(chosen), 0), most)])
-        if load.jammed:  # the backbone needs the air first, and a patch shows that it has had it
-            new = [peer for peer in new if peer.patch or neighbours.round >= peer.met + BACKBONE_ROUNDS]
         return [peer for peer in new if peer in chosen]
+
+    def _aloofness(self, peers: list[Peer]) -> dict[Peer, float]:
+        """How far each is from the middle of those that are heard, which is near the stake. Near ones can be ranged."""
+        table, clouds = self._neighbours.table, self._neighbours.clouds
+        places = {peer: clouds.item(peer.slot, 0, 0) for peer in peers if table[peer.slot, MODES] == 1}
+        middle = sum(places.values()) / max(len(places), 1)
+        return {peer: 0.0 if peer.is_proven else abs(places.get(peer, math.inf) - middle) for peer in peers}
 
     def _rank(self, peer: Peer) -> int:
         return zlib.crc32((self._neighbours.address + peer.address).to_bytes(ADDRESS_BYTES + 1, "little"))

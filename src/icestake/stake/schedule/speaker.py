@@ -7,6 +7,7 @@ from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.ledger.pending import OWN_FRAME
 from icestake.stake.ledger.records import tag
 from icestake.stake.radio import wire
+from icestake.stake.radio.backbone import TURN_ROUNDS
 from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.demands import Action, Demand, Priority
 from icestake.stake.radio.outbox import Item, Outbox
@@ -23,6 +24,7 @@ LEAST_WHOLE_BYTES = 64  # in smaller frames, whole records would leave too much 
 LINKING_BYTES = 200  # records leave so many for the exchanges, offers and answers of a sprint's next wakes
 BEHIND_ROUNDS = 2  # a flood that waits so long at each of ten hops looks like a lost anchor
 RESCUE_SHARE, BACKLOG_SHARE, SETTLING_SHARE = 0.1, 0.2, 0.3  # of the bucket, that it demands at those priorities
+SHORT_SHARE = 0.45  # of the bucket. With less, where frames collide, every frame carries a step of a busy mesh
 LEDGER_SHARE = 0.6  # of a frame that has other things waiting, at most, for new readings and answers
 
 
@@ -92,16 +94,20 @@ class Speaker:
         items, pressing = ([], False) if unheard or ledger.load.saving or ledger.load.keeps_quiet else outbox.waiting()
         if outbox.is_linking:
             items = outbox.within(items, self._budget.available - LINKING_BYTES)
+        is_short = self._collides and self._budget.available < SHORT_SHARE * self._budget.depth
+        items = (step := outbox.around_step(items) if is_short else []) or items
         news = (item for item in items if not item.sends and item.eager)
         is_behind = self._collides and any(outbox.round - item.due >= BEHIND_ROUNDS for item in news)
         self._demand(Priority.BACKLOG, BACKLOG_SHARE * is_behind)
-        pressing |= self._messages < HELLOS or outbox.round >= self.heartbeat_round(unheard)
+        is_listener = unheard and self._collides
+        pressing |= self._messages < (1 if is_listener else HELLOS) or outbox.round >= self.heartbeat_round(unheard)
         pressing |= outbox.is_missed and outbox.round >= self._spoke + MISSED_ROUNDS
         pressing |= timetable is not None and timetable.must_speak
         pressing |= outbox.is_linking
         payloads: list[bytes] = []
         self._budget.agenda.post("message", None)
-        if not pressing and now_s < ledger.idle_until_s:
+        awaits_turn = is_listener and outbox.round < self._spoke + TURN_ROUNDS and ledger.only_offers
+        if not pressing and (now_s < ledger.idle_until_s or awaits_turn):
             return payloads
         if framer.calm and any(item.kind == wire.BASELINES and item.eager > item.sends + 1 for item in items):
             framer.calm = False  # a baseline that is new or has lost its source must not wait a beat at every hop
@@ -114,11 +120,13 @@ class Speaker:
             room = framer.room(self._budget.available)
             for_ledger = ledger.least_room(now_s) + wire.SECTION_BYTES if urgency else 0
             hurried = urgency == OWN_FRAME and ledger.hurried(now_s)
-            if sent >= MAX_MESSAGES and not hurried:
+            if sent >= (1 if step else MAX_MESSAGES) and not hurried:
                 break
             rider = self._rider(items) if hurried else 0
             first = outbox.size(items[0]) if items and not hurried else rider
             told = timetable.size if timetable else 0
+            if step and not hurried:
+                first = max(first, min(sum(map(outbox.size, items)), framer.whole_body - for_ledger - told))
             if room < (wanted := min(for_ledger + first + told, self._most_room)):
                 due_s = now_s if outbox.round >= self._spoke + YIELDING_ROUNDS else math.inf
                 waiting = Demand(Action.SEND, Priority.SURVEY, due_s, due_s, size_bytes=framer.cost(wanted))
