@@ -64,8 +64,8 @@ class Budget(Bucket):
     def spend(self, count: int, priority: Priority = Priority.SURVEY) -> None:
         if not 0 <= count <= self.limit(priority):
             raise ValueError(f"cannot spend {count} bytes of the {self.limit(priority)} that {priority.name} may")
+        self._shares.charge(priority, count, self._level)
         self._level -= count
-        self._shares.charge(priority, count)
 
     def _pour(self, gain: float, passed_s: float, most: float) -> None:
         air_bytes = None

@@ -68,6 +68,19 @@ class Shares:
         """The most that may be spent of a bucket at that level."""
         if priority is Priority.RECANT:
             return int(level)
+        payer, (free, reserved) = PAYERS[priority], self._parts(priority, level)
+        most = min(max(free, reserved), self._air[payer]) if SHARES[payer].load else max(free, reserved)
+        return max(int(most - self._above[priority][payer]), 0)
+
+    def charge(self, priority: Priority, count: int, level: float) -> None:
+        """Bytes that the survey has left over cost no credit, so a service still has its own when trouble comes."""
+        payer = PAYERS[priority]
+        left_over = 0.0 if payer is Service.SURVEY else max(self._parts(priority, level)[0], 0.0)
+        self._credits[payer] = max(self._credits[payer] - max(count - left_over, 0.0), 0.0)
+        self._air[payer] -= count
+
+    def _parts(self, priority: Priority, level: float) -> tuple[float, float]:
+        """What the other services leave, and what is reserved for this one."""
         self._sum_demands()
         payer, above = PAYERS[priority], self._above[priority]
         unreserved, free, own = level, level - above[_NOBODY], 0.0
@@ -77,13 +90,7 @@ class Shares:
                 own = reserved
             else:
                 free -= max(reserved, above[service])
-        most = min(max(free, own), self._air[payer]) if SHARES[payer].load else max(free, own)
-        return max(int(most - above[payer]), 0)
-
-    def charge(self, priority: Priority, count: int) -> None:
-        payer = PAYERS[priority]
-        self._credits[payer] = max(self._credits[payer] - count, 0.0)
-        self._air[payer] -= count
+        return free, own
 
     def _sum_demands(self) -> None:
         """While readings are at risk, nothing below them is reserved."""
