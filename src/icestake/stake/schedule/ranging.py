@@ -49,7 +49,7 @@ NOISE_RESULTS = 30  # the radio's own noise is learnt over about so many
 REPLAN_ROUNDS = 60
 MOST_REST_ROUNDS = 30  # between tries of a link that keeps failing
 BEYOND_REST_ROUNDS = 30, 480  # the same for a stake that seems out of reach: at first, and at most
-PRESSING_CHECKS = 3  # after a boot
+PRESSING_CHECKS, CHECKING_ROUNDS = 3, 4.5  # after a boot; or in each wake near a handheld, for so long after a doubt
 LONG_ROUND_S = 7200.0  # such rounds leave bytes for both ends to range a link in each
 
 
@@ -105,7 +105,8 @@ class Ranger:
         is_resuming = neighbours.round < RESUMING_ROUNDS < self._booted_s / self._model.round_s
         if is_resuming:
             wanted.sort(key=lambda peer: neighbours.table[peer.slot, MODES] != 1)  # these links can place it
-        share = 0.8 if wanted[0].link is None or self._checks < PRESSING_CHECKS or is_resuming else 0.4
+        is_pressing = self._checks < PRESSING_CHECKS or is_resuming or self._is_checking(now_s)
+        share = 0.8 if wanted[0].link is None or is_pressing else 0.4
         spare = max(self._budget.available - self._speaker.kept_bytes(now_s), 0)
         paid = int(share * spare) // max(cost, 1)
         chosen = [peer for peer in wanted if peer.address in free][:paid]
@@ -194,7 +195,12 @@ class Ranger:
         is_due, unanswered = now_s >= self._result_s + self._watch_s, self._ledger.unconfirmed_with
         linked = [peer for peer in wanted if peer.link and not unanswered(peer.address)]
         after_boot = [peer for peer in linked if self._intervals[peer].probe_s == -math.inf]
-        return {peer.address for peer in after_boot[: 2 * (not load.pressed)] or linked[:is_due]}
+        count = PRESSING_CHECKS if self._is_checking(now_s) else is_due
+        return {peer.address for peer in after_boot[: 2 * (not load.pressed)] or linked[:count]}
+
+    def _is_checking(self, now_s: float) -> bool:
+        """Whether a doubt has just made it check all its links, while a handheld may be showing its ground."""
+        return self._is_leased and now_s < self._stirred_s + CHECKING_ROUNDS * self._model.round_s
 
     @property
     def _watch_links(self) -> int:

@@ -88,9 +88,12 @@ class LinkWatch:
             mapper.take_undated(self._vigil.take(now_s, ranges_m), now_s)
             ranges_m = ()
         has_readings = ranger.take(now_s, ranges_m, seat)
+        was_in_doubt = locator.displacement.is_in_doubt
         locator.displacement.take(now_s, ranger.results)
         asked, read = ranger.exchanges
         if mapper.lease.is_held(now_s):
+            if locator.displacement.is_in_doubt and not was_in_doubt:  # a team cannot wait for a second result
+                ranger.stir(now_s)
             unbarred = [each for each in ranger.results if (each[0].address, "cut") not in self._alarms.standing]
             mapper.spot_checks.take(now_s, asked, unbarred, unranged.failing())
         unranged.review(now_s, asked, read)
