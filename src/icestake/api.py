@@ -15,15 +15,17 @@ from icestake.cores import cores
 from icestake.engines.machine import free_memory_bytes
 from icestake.errors import UserError
 from icestake.field import export
-from icestake.field.briefing import changes
+from icestake.field.briefing import changes, place_of, place_text, visit_stops
 from icestake.field.crevasses.inventory import Crevasse
 from icestake.field.fitness import refuse_to_run
-from icestake.field.gis.avoid import read_avoided
+from icestake.field.gis.avoid import read_avoided, read_way
 from icestake.field.gis.enclosure import barred_by, outlines_of
 from icestake.field.ground import KINDS, Ground, Hazard, Seen
-from icestake.field.lasting_route import lasting_route
+from icestake.field.lasting_route import lasting_ground, lasting_route
 from icestake.field.links.acks import acknowledged
-from icestake.field.routing.route import MARGIN_M, NoRouteError, beside_stake, route_through
+from icestake.field.routing.cuts import Cut, cuts_of
+from icestake.field.routing.route import MARGIN_M, NoRouteError, beside_stake, ground_reached, route_through
+from icestake.field.routing.trip import Stop, Trip, round_trip
 from icestake.field.shapes import region_polygons
 from icestake.field.survey import STATES, Moment, Survey
 from icestake.field.zones import hazard_files
@@ -49,6 +51,7 @@ __all__ += ["withdraw_hazard"]
 Location = str | PathLike[str]
 Point: TypeAlias = tuple[float, float] | shapely.Point | str  # text is a stake's id
 Area: TypeAlias = Location | shapely.Geometry | tuple[float, float]
+_ON_FOOT = 2.0  # in radio ranges: a trip makes no stop for a place that is further from its way
 _WIDEST_M = 1000.0
 _CHECKER_BYTES = 1.4e9  # of memory, for each process that reads a long record
 _MAPPED_READING_BYTES = 100
@@ -259,6 +262,7 @@ class Snapshot:
 
     def __init__(self, moment: Moment) -> None:
         self.moment, self.t_s = moment, moment.t_s
+        self._changes: dict[float, dict[str, Any]] = {}
 
     @cached_property
     def stakes(self) -> pa.Table:
@@ -302,7 +306,9 @@ class Snapshot:
 
     def changes(self, since: Span) -> dict[str, Any]:
         """What has changed in the span before this time, and the stakes to visit."""
-        return changes(self.moment.survey.at(max(self.t_s - span_s(since), 0.0)), self.moment)
+        if (from_s := max(self.t_s - span_s(since), 0.0)) not in self._changes:
+            self._changes[from_s] = changes(self.moment.survey.at(from_s), self.moment, self.ground)
+        return self._changes[from_s]
 
     def place(self, point: Point) -> tuple[float, float]:
         """Raises `NoRouteError` for a stake that is not usable, since its point may be far from it."""
@@ -314,7 +320,8 @@ class Snapshot:
         if point not in stakes.ids:
             raise NoRouteError(f"stake {point!r} has no estimate at this time")
         if not moment.usable[row := stakes.ids.index(point)]:
-            raise NoRouteError(f"stake {point!r} is not usable, but {STATES[moment.states[row]]}")
+            hint = "`icestake briefing --visit` goes as near to it as clear ground allows"
+            raise NoRouteError(f"stake {point!r} is not usable, but {STATES[moment.states[row]]}; {hint}")
         return float(stakes.x[row]), float(stakes.y[row])
 
     def route(
@@ -341,6 +348,53 @@ class Snapshot:
             return route_through(ground, stops, margin_m)
 
         return lasting_route(self.moment, self.ground, until_s, router) if until_s > self.t_s else router(self.ground)
+
+    def round_trip(
+        self,
+        base: Point,
+        visits: Iterable[Point] | None = None,
+        *,
+        most: int = 10,
+        lasting: Span = 0,
+        margin_m: float = MARGIN_M,
+    ) -> Trip:
+        """As near to each place as clear ground allows, in a short order. A stake need not be usable.
+
+        By default it makes the `most` urgent visits. If no way leaves the base, it raises `NoRouteError`.
+        """
+        survey, until_s, place = self.moment.survey, self.t_s + span_s(lasting), self.place(base)
+        if visits is None:
+            wanted = visit_stops([*self._changes.values()][-1] if self._changes else self.changes(0))
+        else:
+            wanted = [self._stop(each) for each in ([visits] if isinstance(visits, str) else visits)]
+        most = most if visits is None else len(wanted)
+
+        def start(ground: Ground) -> tuple[float, float]:
+            return beside_stake(ground, place, margin_m) if isinstance(base, str) else place
+
+        ground_reached(self.ground, start(self.ground), margin_m)  # if there is none even now, that is the reason
+        ground = lasting_ground(self.moment, self.ground, until_s)
+        try:
+            return round_trip(ground, start(ground), wanted, margin_m, _ON_FOOT * survey.range_m, most)
+        except NoRouteError as reason:
+            raise NoRouteError(f"none stays clear until {survey.when(until_s)}: {reason}") from None
+
+    def _stop(self, point: Point) -> Stop:
+        if not isinstance(point, str):
+            return Stop(place_text(place_of(shapely.Point(xy := _xy(point)), self.moment.survey)), "", xy)
+        if point not in (names := self.moment.stakes.names):
+            raise UserError(f"{point!r} is no stake's id")
+        if np.isnan(xy := self.moment.last_places[names.index(point)]).any():
+            raise NoRouteError(f"stake {point!r} has never had a place")
+        return Stop(point, "", _xy(xy))
+
+    def cuts(self, way: shapely.Geometry | Location, *, lasting: Span = 0) -> list[Cut]:
+        """Where a line, or a saved route, is not clear now or at any time in the span `lasting`."""
+        survey = self.moment.survey
+        way = read_way(Path(way), survey.crs, survey.box) if isinstance(way, str | PathLike) else way
+        if not (isinstance(way, shapely.LineString | shapely.MultiLineString) and way.length > 0):
+            raise UserError("a way to check must be a line, in the survey's x and y")
+        return cuts_of(way, lasting_ground(self.moment, self.ground, self.t_s + span_s(lasting)))
 
 
 def _xy(point: object) -> tuple[float, float]:

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any
 import click
 
 from icestake.errors import UserError
-from icestake.times import span_s
+from icestake.times import span_s, time_text
 
 if TYPE_CHECKING:
     from icestake.field.ground import Ground
@@ -72,18 +72,12 @@ def progress(survey: "Survey", steps: int) -> Iterator[Callable[[str], None]]:
 
 def describe(moment: "Moment", ground: "Ground | None" = None) -> None:
     """Says what time an answer is for, and what it could not take into account."""
-    from icestake.field.survey import time_text
+    from icestake.field.briefing import staleness
 
-    survey = moment.survey
-    line = f"At {time_text(moment.t_s)}: {moment.usable.sum():,} of {moment.planted:,} stakes usable"
+    line = f"At {moment.survey.when(moment.t_s)}: {moment.usable.sum():,} of {moment.planted:,} stakes usable"
     click.echo(line + (f", {ground.clear_km2:,.2f} km² of ground clear." if ground else "."))
-    if survey.behind_s:
-        why = "nothing newer has been imported" if survey.news else "no host has published to these folders since"
-        click.echo(f"STOPPED {time_text(survey.behind_s)} ago: {why}.")
-    elif survey.has_stopped:
-        click.echo("STOPPED before its end: nothing runs in this folder, so it gets no news.")
-    if moment.t_s > survey.latest_s:
-        click.echo(f"The record ends at {time_text(survey.latest_s)}; every stake is carried forward and widened.")
+    for line in staleness(moment):
+        click.echo(line)
     if gone := moment.stakes.take(moment.vanished & ~moment.overdue).ids:
         click.echo(f"Vanished while others carried on, and a hazard until heard again: {_some(gone)}.")
     if late := moment.stakes.take(moment.overdue).ids:
@@ -127,10 +121,8 @@ def saved_map(runs: tuple[Path, ...], is_live: bool = False) -> "HandheldMap | N
 def describe_saved(saved: "HandheldMap", ground: "Ground") -> None:
     import shapely
 
-    from icestake.field.survey import time_text
-
     x, y = saved.at
-    click.echo(f"At {time_text(ground.t_s)}, by the handheld at {x:.0f},{y:.0f}: {saved.summary(ground)}.")
+    click.echo(f"At {saved.when(ground.t_s)}, by the handheld at {x:.0f},{y:.0f}: {saved.summary(ground)}.")
     if (
         saved.stamp
         and (age_s := saved.present_s - saved.t_s) > _MISSED_MAPS * saved.stamp.every_s * saved.stamp.speedup

@@ -55,25 +55,26 @@ def command(runs: tuple[Path, ...], out: Path | None, as_json: bool, at: str | N
     describe(moment)
     click.echo(f"\nOpen crevasses: {moment.crevasse_count(crevasses)}")
     for line in lines:
-        _print_line(line)
+        _print_line(line, survey.when(line["first_seen_s"]))
     if not len(links):
         click.echo("No link has two readings yet.")
         return
     click.echo(sensitivity_text(moment.slowest_shown))
-    click.echo(f"False alarms: rough flow on real ice gives up to {false_lines:g} on average in this area and time.")
+    click.echo(
+        f"False alarms: in this area and time, rough ice gives up to {false_lines:g} false crevasses on average."
+    )
     _print_links(links)
     click.echo(f"Wrote {out}." if out else "--out FILE.csv or --json gives every link.")
 
 
-def _print_line(line: dict[str, Any]) -> None:
+def _print_line(line: dict[str, Any], first_seen: str) -> None:
     from icestake.field.export import unmeasured_text
-    from icestake.field.survey import time_text
 
     rate = f"now {_rate(line).strip()}" if line["has_rate"] else "at a rate that is not known"
     missing = f"    {unmeasured_text(line['unmeasured_s'])}\n" * bool(line["unmeasured_s"])
     (x0, y0), *_, (x1, y1) = line["line"]
     click.echo(
-        f"  {line['id']} ({line['state']}), first seen at {line['first_seen'] or time_text(line['first_seen_s'])}\n"
+        f"  {line['id']} ({line['state']}), first seen at {first_seen}\n"
         f"    opened {line['opening_m']:.2f} m ({line['opening_low_m']:.2f} to {line['opening_high_m']:.2f}), "
         f"{rate}\n{missing}"
         f"    {line['length_m']:,.0f} m long, from {x0:.0f},{y0:.0f} to {x1:.0f},{y1:.0f}"

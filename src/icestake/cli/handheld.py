@@ -78,7 +78,7 @@ def _refuse(names: tuple[str, ...], why: str) -> None:
 def _write_ground(run: Path, path: Path) -> None:
     from icestake.field.gis.formats import check_destination
     from icestake.field.handheld_map import with_bars
-    from icestake.field.survey import Survey, time_text
+    from icestake.field.survey import Survey
     from icestake.world.run_folder import load_run_scenario, refuse_own_file
 
     check_destination(path, [".json"])
@@ -86,7 +86,7 @@ def _write_ground(run: Path, path: Path) -> None:
     ground = with_bars(Survey([run])).model_copy(update={"box": load_run_scenario(run).box})
     ground.save(path)
     bars = sum(each.is_loaded for each in ground.hazards)
-    click.echo(f"Wrote {path}, with {bars:,} bar{'s' * (bars != 1)} as of {time_text(ground.t_s)}.")
+    click.echo(f"Wrote {path}, with {bars:,} bar{'s' * (bars != 1)} as of {ground.when(ground.t_s)}.")
 
 
 def _run_for_real(path: Path) -> None:

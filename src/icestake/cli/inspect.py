@@ -68,7 +68,6 @@ def _record(runs: tuple[Path, ...], area: Path, note: str, span_s: float, at: st
 
     from icestake.api import open_run
     from icestake.field.gis.avoid import read_polygons
-    from icestake.field.survey import time_text
     from icestake.field.zones.inspections import check_note, record_inspection
     from icestake.times import survey_s
 
@@ -79,7 +78,7 @@ def _record(runs: tuple[Path, ...], area: Path, note: str, span_s: float, at: st
     sound = read_polygons(area, survey.crs, survey.box)
     t_s = survey_s(at, survey.start, survey.sure_s)
     if t_s > survey.sure_s:
-        raise UserError(f"--at is in the future: the run has reached {time_text(survey.sure_s)}")
+        raise UserError(f"--at is in the future: the run has reached {survey.when(survey.sure_s)}")
     with progress(survey, 2) as step:
         step("drawing zones")
         before = run.at().ground
@@ -89,7 +88,7 @@ def _record(runs: tuple[Path, ...], area: Path, note: str, span_s: float, at: st
     hectares = 1e-4 / survey.map_scale**2
     click.echo(
         f"Recorded inspection {name}: {sound.area * hectares:,.2f} hectares, "
-        f"from {time_text(t_s)} until {time_text(t_s + span_s)}."
+        f"from {survey.when(t_s)} until {survey.when(t_s + span_s)}."
     )
     describe(moment, after)
     own = [each for each in after.inspected if each.name == name]
@@ -109,16 +108,14 @@ def _record(runs: tuple[Path, ...], area: Path, note: str, span_s: float, at: st
 
 
 def _lifted(moment: "Moment", inspection: "Inspection") -> Iterator[str]:
-    from icestake.field.survey import time_text
-
     others_s = []
     for kind, name, bar in moment.lifted_by(inspection):
         if kind == "crevasse":
-            yield f"It lifts the bar of {name}, first seen at {time_text(bar.since_s)}."
+            yield f"It lifts the bar of {name}, first seen at {moment.survey.when(bar.since_s)}."
         elif kind == "vanished":
             yield f"It lifts the bar of the vanished stake {printable(name)}."
         else:
             others_s.append(bar.since_s)
     if others_s:
-        newest = f", the newest from {time_text(max(others_s))}" if max(others_s) >= 0 else ""
+        newest = f", the newest from {moment.survey.when(max(others_s))}" if max(others_s) >= 0 else ""
         yield f"It lifts the bars of links that are torn or longer, or of stakes that were never heard{newest}."

@@ -91,9 +91,11 @@ def _draw_saved(
 
     if truth:
         raise UserError("--truth needs the run: a handheld's map holds no truth")
-    ground = saved.ground(survey_s(at, None, saved.present_s))
+    ground = saved.ground(survey_s(at, saved.start, saved.present_s))
     if is_page:
-        write_ground_page(out, ground, saved.survey, saved.summary(ground), saved.at, saved.clear, every_s, saved.stamp)
+        write_ground_page(
+            out, ground, saved.survey, saved.summary(ground), saved.at, saved.clear, every_s, saved.stamp, saved.start
+        )
     else:
-        write_ground_picture(out, ground, saved.survey, saved.summary(ground), saved.at)
+        write_ground_picture(out, ground, saved.survey, saved.summary(ground), saved.at, saved.start)
     describe_saved(saved, ground)

@@ -22,7 +22,7 @@ from icestake.cli._field import (
     saved_map,
 )
 from icestake.errors import UserError
-from icestake.times import survey_s
+from icestake.times import survey_s, time_text
 
 if TYPE_CHECKING:
     from shapely import LineString
@@ -74,13 +74,12 @@ def command(
     If there is none, it says why and exits with 1. RUN may be a file from `icestake handheld`.
     """
     from icestake.api import open_run
-    from icestake.field.export import corner_table, route_layer
+    from icestake.field.export import corner_table, route_layer, stop_layer
     from icestake.field.gis.avoid import read_avoided
     from icestake.field.gis.coordinates import parse_point, parse_stop
     from icestake.field.gis.formats import SUFFIXES, check_destination, write_layers, write_table
     from icestake.field.lasting_route import route_over
     from icestake.field.routing.route import NoRouteError, check_margin, route_through
-    from icestake.field.survey import time_text
     from icestake.world.run_folder import refuse_own_file
 
     check_margin(margin_m, "--margin")
@@ -98,7 +97,7 @@ def command(
     given = [(start, "--from"), *((each, "--via") for each in via), (end, "--to")]
     if saved:
         points = [parse_point(*each, survey.crs, survey.box, latlon) for each in given]
-        describe_saved(saved, ground := saved.ground(survey_s(at, None, saved.present_s)).avoiding(avoided))
+        describe_saved(saved, ground := saved.ground(survey_s(at, saved.start, saved.present_s)).avoiding(avoided))
     else:
         stops = [parse_stop(*each, run.survey.record.names, survey.crs, survey.box, latlon) for each in given]
         with progress(run.survey, 3) as step:
@@ -115,7 +114,9 @@ def command(
     until_s = ground.t_s + for_s
     try:
         if saved:
-            way = route_over([ground, saved.ground(until_s)], partial(route_through, stops=points, margin_m=margin_m))
+            way = route_over(
+                [ground, saved.ground(until_s)], partial(route_through, stops=points, margin_m=margin_m), saved.start
+            )
         else:
             points = list(map(now.place, stops))
             way = now.route(stops[0], stops[-1], via=stops[1:-1], lasting=for_s, margin_m=margin_m, avoid=avoided)
@@ -132,7 +133,7 @@ def command(
     )
     expiry = {"until_s": until_s, "until": None if saved else run.survey.date(until_s)} if for_s else {}
     if expiry:
-        click.echo(f"By all that is known now, it stays clear until {expiry['until'] or time_text(until_s)}.")
+        click.echo(f"By all that is known now, it stays clear until {survey.when(until_s)}.")
     click.echo("\n".join(_saved_remarks(saved, way, ground.t_s) if saved else [caution, *_remarks(now, way, stops)]))
     if out is None:
         for row in [corners.column_names, *(corner.values() for corner in corners.to_pylist())]:
@@ -141,7 +142,13 @@ def command(
     if suffix == ".csv":
         write_table(out, corners)
     else:
-        write_layers(out, [route_layer(way, ground, margin_m, **expiry)], survey.crs, survey.box)
+        layers = [route_layer(way, ground, margin_m, **expiry)]
+        if suffix == ".gpx":  # a receiver shows only names
+            marks = [
+                (f"{number} {text}", "", xy) for number, ((text, _), xy) in enumerate(zip(given, points, strict=True))
+            ]
+            layers = [layers[0].named(f"{out.stem} {survey.when(ground.t_s)}"), stop_layer(marks[1:])]
+        write_layers(out, layers, survey.crs, survey.box)
     click.echo(f"Wrote {out}.")
 
 
@@ -170,13 +177,10 @@ def _remarks(now: "Snapshot", way: "LineString", stops: Sequence[object]) -> Ite
 
 
 def _age_text(age_s: float) -> str:
-    from icestake.field.survey import time_text
-
     return time_text(math.ceil(age_s / 60) * 60)
 
 
 def _saved_remarks(saved: "HandheldMap", way: "LineString", t_s: float) -> list[str]:
     from icestake.field.handheld_map import CAUTION
-    from icestake.field.survey import time_text
 
-    return [f"Stakes vouch for this way until {time_text(saved.lasts_until_s(way, t_s))}.", CAUTION]
+    return [f"Stakes vouch for this way until {saved.when(saved.lasts_until_s(way, t_s))}.", CAUTION]

@@ -1,6 +1,7 @@
 """What has changed between two times: crevasses, clear ground, and the stakes that a crew should visit."""
 
 from collections.abc import Iterator
+from datetime import datetime
 from typing import Any
 
 import numpy as np
@@ -12,18 +13,26 @@ from icestake.field.crevasses.inventory import Crevasse
 from icestake.field.export import crevasse_facts, degree_columns, unmeasured_text
 from icestake.field.ground import KINDS, Ground
 from icestake.field.routing.route import walkable_ground
+from icestake.field.routing.trip import Stop
 from icestake.field.shapes import polygons_of
 from icestake.field.status import NEARLY_FULL
-from icestake.field.survey import STATES, Moment, Survey, time_text
+from icestake.field.survey import STATES, Moment, Survey
 from icestake.record.alarms import standing_alarms
+from icestake.stake.ports import DAY_S
 from icestake.stake.uplink.renewals import lease_s, period_s
+from icestake.times import time_text, when_text
 
+_LOW_DAYS = 7.0  # a battery with less left needs a visit
 # Most urgent first: what may be a hazard, what loses readings, and then what only closes ground.
 CAUSES = {
     "vanished": "vanished, and may have fallen in",
     "gap": "beside a possible gap; probe before you go near",
     "overdue": "long unheard at the office; check the gateway too",
     "full": "log full, and taking no readings",
+    "flat": "battery is flat",
+    "battery": f"battery will be flat within {_LOW_DAYS:.0f} days",
+    "gateway": "a gateway that has stopped; replace it",
+    "receiver": "a GPS stake that has stopped; replace it",
     "moved": "moved",
     "speed": "faster than the speed bound; raise that",
     "gps": "GPS receiver gives no fixes, or wrong ones; check its aerial and cable",
@@ -36,6 +45,7 @@ CAUSES = {
 }
 _LOSSES = KINDS | {"gap": "a possible gap", "overdue": "overdue reports", "uncertain": "uncertain ground"}
 _SLIVER_M = 5.0  # half the width of what the drift of the ice and the wander of estimates add to every border
+_THIN_M = 0.5  # the same for shapes of one time
 _BESIDE_M = 20.0  # by which the bars of a listed crevasse's own links mostly overlap its strip
 _OWN_RANGES = 0.8  # ... and the most, in radio ranges
 _SAME_LINKS = 1 / 3  # of those across a crevasse, for one of another id to be the same
@@ -46,9 +56,9 @@ _SHOWN, _NAMED = 8, 3
 Data = dict[str, Any]
 
 
-def changes(then: Moment, now: Moment) -> Data:
-    """As `icestake status --since --json` prints them. Each list is ranked."""
-    before, after = then.ground(), now.ground()
+def changes(then: Moment, now: Moment, after: Ground) -> Data:
+    """As `icestake status --since --json` prints them. Each list is ranked. `after` is the ground `now`."""
+    before = then.ground()
     gaps = possible_gaps(after, now.survey.range_m)
     return {
         "from_s": then.t_s,
@@ -57,6 +67,7 @@ def changes(then: Moment, now: Moment) -> Data:
         "crevasses": _crevasses(then, now, after),
         "enough_readings": now.slowest_shown is not None,
         "possible_gaps": _gap_rows(then, now, before, gaps),
+        "inspections": _inspections(then, now, after),
         "clear_km2": {"then": before.clear_km2, "now": after.clear_km2},
         "ground_lost": _ground_lost(then, now, before, after, gaps),
         "visits": _visits(then, now, before, after),
@@ -64,9 +75,37 @@ def changes(then: Moment, now: Moment) -> Data:
     }
 
 
-def place_of(point: shapely.Point, survey: Survey) -> Data:
+def place_of(point: shapely.Point, survey: Survey | Ground) -> Data:
     degrees = degree_columns(np.array([point]), survey.crs, survey.box)
     return {"x": round(point.x, 1), "y": round(point.y, 1)} | {name: each.item() for name, each in degrees.items()}
+
+
+def staleness(moment: Moment) -> Iterator[str]:
+    """Why an answer for this moment may be out of date."""
+    survey = moment.survey
+    if survey.behind_s:
+        why = "nothing newer has been imported" if survey.news else "no host has published to these folders since"
+        yield f"STOPPED {time_text(survey.behind_s)} ago: {why}."
+    elif survey.has_stopped:
+        yield "STOPPED before its end: nothing runs in this folder, so it gets no news."
+    if moment.t_s > survey.latest_s:
+        yield f"The record ends at {survey.when(survey.latest_s)}; every stake is carried forward and widened."
+
+
+def _inspections(then: Moment, now: Moment, ground: Ground) -> list[Data]:
+    """Those in force, with what each lifts and where newer evidence has overtaken it; then those that have ended."""
+    survey, rows = now.survey, []
+    ended = [each for each in survey.inspections if then.t_s < each.until_s <= now.t_s]
+    for each in (*sorted(ground.inspected, key=lambda each: each.until_s), *ended):
+        row: Data = {"id": each.name, "note": each.note, "t_s": each.t_s, "until_s": each.until_s}
+        row |= {"until": survey.when(each.until_s), "ended": each in ended, "lifts": [], "overtaken": []}
+        if not row["ended"]:
+            names = {"crevasse": "{}", "vanished": "the vanished stake {!r}", "uncertain": "grown or torn links"}
+            row["lifts"] = list(dict.fromkeys(names[kind].format(name) for kind, name, _ in now.lifted_by(each)))
+            (sound,) = (own.area for own in ground.found_sound if own.name == each.name)
+            row["overtaken"] = [_extent(piece, survey) for piece in _pieces(each.area.difference(sound), _THIN_M)]
+        rows.append(row)
+    return rows
 
 
 def hazard_rows(moment: Moment) -> list[Data]:
@@ -117,9 +156,9 @@ def _carried(ice: shapely.Geometry, then: Moment, now: Moment) -> shapely.Geomet
     return shapely.make_valid(moved, method="structure")
 
 
-def _pieces(area: shapely.Geometry) -> list[shapely.Polygon]:
+def _pieces(area: shapely.Geometry, sliver_m: float = _SLIVER_M) -> list[shapely.Polygon]:
     """The largest first, and no slivers."""
-    return sorted(polygons_of(area.buffer(-_SLIVER_M).buffer(_SLIVER_M)), key=lambda piece: -piece.area)
+    return sorted(polygons_of(area.buffer(-sliver_m).buffer(sliver_m)), key=lambda piece: -piece.area)
 
 
 def _extent(piece: shapely.Polygon, survey: Survey) -> Data:
@@ -181,6 +220,14 @@ def _causes(moment: Moment, ground: Ground) -> dict[str, np.ndarray]:
     rows["nearly_full"] = np.flatnonzero((fill >= NEARLY_FULL) & (fill < 1))
     row_of, alarms = {name: row for row, name in enumerate(stakes.names)}, standing_alarms(survey.record, moment.t_s)
     rows["vanished"] = stakes.stake[moment.vanished & ~moment.overdue]
+    rows["gateway"] = np.intersect1d(rows["vanished"], survey.gateways)
+    rows["receiver"] = np.intersect1d(rows["vanished"], np.flatnonzero(survey.gps))
+    rows["flat"] = rows["battery"] = np.empty(0, int)
+    if drawn := survey.drawn:
+        rows["flat"] = np.flatnonzero(drawn.flat_s <= moment.t_s)
+        is_low = (drawn.empty_s < moment.t_s + _LOW_DAYS * DAY_S) & (drawn.flat_s > moment.t_s)
+        rows["battery"] = np.intersect1d(np.flatnonzero(is_low), stakes.stake[~moment.vanished])
+        rows["vanished"] = np.setdiff1d(rows["vanished"], rows["flat"])
     rows["overdue"] = stakes.stake[moment.overdue & _are_unheard(moment)]
     for kind in ("moved", "speed", "gps", "ranging", "clock", "unproven"):
         about = {row_of[alarm.about] for alarm in alarms if alarm.kind == kind and alarm.about in row_of}
@@ -210,6 +257,16 @@ def _visits(then: Moment, now: Moment, earlier: Ground, ground: Ground) -> list[
     return visits
 
 
+def visit_stops(found: Data) -> list[Stop]:
+    """The visits that have a place, the most urgent first. A stake that has several causes is one stop."""
+    stops: dict[tuple[float, float], Stop] = {}
+    for visit in (each for each in found["visits"] if each["at"]):
+        first, *others = visit["stakes"]
+        at = visit["at"]["x"], visit["at"]["y"]
+        stops.setdefault(at, Stop(first + f" +{len(others)}" * bool(others), visit["cause"], at))
+    return list(stops.values())
+
+
 def _groups(rows: np.ndarray, xy: np.ndarray, within_m: float) -> list[np.ndarray]:
     """Stakes that were never placed are one group."""
     is_placed = np.isfinite(xy[rows, 0])
@@ -221,29 +278,34 @@ def _groups(rows: np.ndarray, xy: np.ndarray, within_m: float) -> list[np.ndarra
     return [each for each in groups if len(each)]
 
 
-def describe_changes(found: Data) -> str:
+def describe_changes(found: Data, start: datetime | None) -> str:
     """Worded for a terminal."""
+    lines = [f"From {when_text(found['from_s'], start)} to {when_text(found['t_s'], start)}:", ""]
+    for name, texts in briefing_sections(found).items():
+        lines += [f"{name * (not number):<12}{text}" for number, text in enumerate(texts)]
+    return "\n".join(lines)
+
+
+def briefing_sections(found: Data, most: int = _SHOWN) -> dict[str, list[str]]:
+    """The lines of each part, with at `most` so many of a kind. No hazard is left out."""
     clear = f"{found['clear_km2']['now']:,.2f} km² clear, from {found['clear_km2']['then']:,.2f}"
-    crevasses = [*_first(list(map(_crevasse_text, found["crevasses"])))]
-    crevasses += _first(list(map(_gap_text, found["possible_gaps"])))
+    crevasses = [*_first(list(map(_crevasse_text, found["crevasses"])), most)]
+    crevasses += _first(list(map(_gap_text, found["possible_gaps"])), most)
     late = f"{len(found['late']):,} stakes' reports are only late; their ground reopens when those arrive"
-    sections = {
+    return {
         "hazards": list(map(hazard_text, found["hazards"])),
         "crevasses": crevasses
         or ["none is new or growing" if found["enough_readings"] else "too few readings to tell"],
-        "ground": [clear, *_first(list(map(_loss_text, found["ground_lost"]))), *[late] * bool(found["late"])],
-        "to visit": list(_visit_lines(found["visits"])) or ["none"],
+        "inspections": list(_first(list(map(_inspection_text, found["inspections"])), most)),
+        "ground": [clear, *_first(list(map(_loss_text, found["ground_lost"])), most), *[late] * bool(found["late"])],
+        "to visit": list(_visit_lines(found["visits"], most * _NAMED // _SHOWN)) or ["none"],
     }
-    lines = [f"From {time_text(found['from_s'])} to {time_text(found['t_s'])}:", ""]
-    for name, texts in sections.items():
-        lines += [f"{name * (not number):<12}{text}" for number, text in enumerate(texts)]
-    return "\n".join(lines)
 
 
 def _first(lines: list[str], count: int = _SHOWN, indent: str = "") -> Iterator[str]:
     yield from (indent + line for line in lines[:count])
     if len(lines) > count:
-        yield f"{indent}and {len(lines) - count:,} more, which --json lists"
+        yield f"{indent}and {len(lines) - count:,} more, which `status --json` lists"
 
 
 def place_text(place: Data) -> str:
@@ -271,17 +333,26 @@ def _gap_text(row: Data) -> str:
     return f"a possible gap{where}: links have grown or torn over {row['hectares']:,.2f} ha; no width is measured"
 
 
+def _inspection_text(row: Data) -> str:
+    if row["ended"]:
+        return f"{row['id']} ENDED {row['until']}, so its bars are back: {row['note']!r}"
+    lifts = ", ".join(row["lifts"][:_SHOWN]) + ", and more" * (len(row["lifts"]) > _SHOWN)
+    overtaken = [f"{each['hectares']:,.2f} ha at {place_text(each['at'])}" for each in row["overtaken"][:_NAMED]]
+    again = f"; OVERTAKEN by newer evidence, and closed again: {', '.join(overtaken)}" * bool(overtaken)
+    return f"{row['id']} until {row['until']} lifts {lifts or 'nothing'}{again}; {row['note']!r}"
+
+
 def _loss_text(row: Data) -> str:
     causes = " and ".join(_LOSSES[cause] for cause in row["causes"])
     return f"{row['hectares']:,.2f} ha lost at {place_text(row['at'])}, to {causes}"
 
 
-def _visit_lines(visits: list[Data]) -> Iterator[str]:
+def _visit_lines(visits: list[Data], most: int) -> Iterator[str]:
     for cause, words in CAUSES.items():
         if own := [visit for visit in visits if visit["cause"] == cause]:
             stakes, new = sum(len(visit["stakes"]) for visit in own), sum(visit["new"] for visit in own)
             yield f"{words}: {stakes:,} ({new:,} new)"
-            yield from _first(list(map(_visit_text, own)), _NAMED, "  ")
+            yield from _first(list(map(_visit_text, own)), most, "  ")
 
 
 def _visit_text(visit: Data) -> str:

@@ -199,10 +199,18 @@ def alarm_layer(moment: Moment) -> Layer:
     return Layer("alarms", "Point", np.array(points, object), table.append_column("raised", dates))
 
 
-def route_layer(way: shapely.LineString, ground: Ground, margin_m: float, **expiry: float | str | None) -> Layer:
+def route_layer(
+    way: shapely.LineString, ground: Ground, margin_m: float | None = None, **expiry: float | str | None
+) -> Layer:
     row = {"id": "route", "length_m": round(way.length / ground.map_scale, 1), "margin_m": margin_m, "t_s": ground.t_s}
-    row |= {name: value for name, value in expiry.items() if value is not None}
+    row = {name: value for name, value in (row | expiry).items() if value is not None}
     return Layer("route", "LineString", np.array([way], object), pa.Table.from_pylist([row]))
+
+
+def stop_layer(stops: Sequence[tuple[str, str, tuple[float, float] | None]]) -> Layer:
+    """Of their names, notes and places."""
+    names, notes, places = zip(*stops, strict=True)
+    return Layer("stops", "Point", shapely.points(places), pa.table({"id": _texts(names), "note": _texts(notes)}))
 
 
 def corner_table(way: shapely.LineString, ground: Ground) -> pa.Table:

@@ -6,15 +6,16 @@ from typing import Annotated, Literal
 
 import numpy as np
 import shapely
-from pydantic import BaseModel, BeforeValidator, ConfigDict, Field, PlainSerializer, ValidationError
+from pydantic import AwareDatetime, BaseModel, BeforeValidator, ConfigDict, Field, PlainSerializer, ValidationError
 
 from icestake.errors import UserError
 from icestake.field.gis.formats import replacing
 from icestake.field.ground import KINDS, Ground, Hazard
-from icestake.field.survey import Survey, time_text
+from icestake.field.survey import Survey
 from icestake.record.handhelds import shape_of
 from icestake.stake.hazard_map.grid import Chart
 from icestake.stake.ports import DAY_S, DataSheet
+from icestake.times import time_text, when_text
 from icestake.world.document import read_bytes
 
 CAUTION = (
@@ -85,6 +86,10 @@ class HandheldMap(_Part):
     hazards: list[Avoided]
     outline: _Shape | None
     stamp: Stamp | None = None
+    start: AwareDatetime | None = None  # of the survey
+
+    def when(self, t_s: float) -> str:
+        return when_text(t_s, self.start)
 
     @property
     def heard(self) -> list[Avoided]:
@@ -106,7 +111,7 @@ class HandheldMap(_Part):
         """By default, at the time when it was saved."""
         t_s = self.t_s if t_s is None else t_s
         if t_s < self.t_s:
-            raise UserError(f"this map was saved at {time_text(self.t_s)}, and knows nothing of an earlier time")
+            raise UserError(f"this map was saved at {self.when(self.t_s)}, and knows nothing of an earlier time")
         vouched = shapely.union_all([word.area for word in self.clear if word.until_s > t_s])
         hazards = [Hazard(each.kind, each.name, each.area) for each in self.hazards]
         return Ground(t_s, self.crs, self.box, vouched, hazards, self.outline, map_scale=self.map_scale)
@@ -121,7 +126,7 @@ class HandheldMap(_Part):
         if ground.clear.is_empty:
             return "no ground is clear"
         times_s = sorted(word.until_s for word in self.clear if word.until_s > ground.t_s)
-        until = " and in part until ".join(map(time_text, times_s))
+        until = " and in part until ".join(map(self.when, times_s))
         return f"{ground.clear_km2:,.2f} km² of ground clear, until {until}"
 
     def carried(self, t_s: float, sheet: DataSheet) -> "HandheldMap":
@@ -168,14 +173,16 @@ def blank_map(name: str, ground: Ground) -> HandheldMap:
     )
 
 
-def with_bars(survey: Survey) -> HandheldMap:
+def with_bars(survey: Survey, known: Ground | None = None) -> HandheldMap:
     """The blank map, the recorded hazards, and all that the record's links bar.
 
     It shows slow gaps days before any one stake can.
     To one host's folder the links to other hosts seem torn, so it gives only the crevasses that it lists.
+    `known` ground is used if it is that of the present.
     """
     moment, nothing = survey.at(), shapely.Polygon()
-    ground, is_partial = moment.ground(), survey.news is None and len(moment.unpublished)
+    ground = known if known and known.t_s == moment.t_s else moment.ground()
+    is_partial = survey.news is None and len(moment.unpublished)
     fixed = Ground(0.0, survey.crs, survey.box, nothing, survey.fixed_hazards, ground.outline, 0, survey.map_scale)
     blank, found = blank_map(survey.name, fixed), [*ground.of_kind("hazard"), *ground.of_kind("crevasse")]
     bars = [
@@ -183,7 +190,7 @@ def with_bars(survey: Survey) -> HandheldMap:
         for kind, name, area in (*found, ("crevasse", "possible gaps", nothing if is_partial else ground.broken))
         if not area.is_empty
     ]
-    return blank.model_copy(update={"t_s": ground.t_s, "hazards": [*bars, *blank.hazards]})
+    return blank.model_copy(update={"t_s": ground.t_s, "start": survey.start, "hazards": [*bars, *blank.hazards]})
 
 
 def from_chart(chart: Chart, t_s: float, at: tuple[float, float], survey: Survey) -> HandheldMap:

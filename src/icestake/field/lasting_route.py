@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Sequence
 from dataclasses import replace
+from datetime import datetime
 
 import numpy as np
 import shapely
@@ -10,8 +11,9 @@ from tqdm import tqdm
 
 from icestake.field.ground import Ground
 from icestake.field.routing.route import NoRouteError
-from icestake.field.survey import Moment, time_text
+from icestake.field.survey import Moment
 from icestake.stake.ports import DAY_S
+from icestake.times import when_text
 
 _STEP_M = 2.0  # that the ice may move between two grounds, against bars that are tens of metres wide
 _MOST_STEPS = 24
@@ -26,22 +28,30 @@ def throughout(grounds: Sequence[Ground]) -> Ground:
     return replace(grounds[0], vouched=vouched, hazards=list(hazards))
 
 
-def route_over(grounds: Sequence[Ground], router: Router) -> shapely.LineString:
+def route_over(grounds: Sequence[Ground], router: Router, start: datetime | None = None) -> shapely.LineString:
     router(grounds[0])  # if there is none even now, that is the reason to give
     try:
         return router(throughout(grounds))
     except NoRouteError as reason:
-        until = time_text(max(ground.t_s for ground in grounds))
+        until = when_text(max(ground.t_s for ground in grounds), start)
         raise NoRouteError(f"there is one now, but none stays clear until {until}: {reason}") from None
 
 
 def lasting_route(moment: Moment, ground: Ground, until_s: float, router: Router) -> shapely.LineString:
     """`ground` is the moment's own."""
-    times_s, later = _times_s(moment, until_s), replace(ground, t_s=until_s)
+    later = replace(lasting_ground(moment, ground, until_s), t_s=until_s)
+    return route_over([ground, later], router, moment.survey.start)
+
+
+def lasting_ground(moment: Moment, ground: Ground, until_s: float) -> Ground:
+    """What stays clear of the moment's own `ground`."""
+    if until_s <= moment.t_s:
+        return ground
+    times_s = _times_s(moment, until_s)
     moments = moment.survey.moments(times_s)
     for each in tqdm(moments, "drawing later zones", len(times_s), leave=False, delay=2):
-        later = throughout([later, each.ground()])
-    return route_over([ground, later], router)
+        ground = throughout([ground, each.ground()])
+    return ground
 
 
 def _times_s(moment: Moment, until_s: float) -> list[float]:

@@ -4,6 +4,7 @@ import math
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
+from datetime import datetime
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -12,7 +13,7 @@ import numpy as np
 
 from icestake.cores import cores, forked_map
 from icestake.errors import UserError
-from icestake.field.present import behind_s, is_abandoned
+from icestake.field.present import behind_s, is_abandoned, present_s
 from icestake.field.unchecked import unproven_text
 from icestake.field.zones.hazard_files import damage_text, read_hazards
 from icestake.field.zones.inspections import read_inspections
@@ -26,6 +27,7 @@ from icestake.record.run import Run, open_run
 from icestake.record.uncollected import LogFills
 from icestake.stake.clock.logbook import UNKNOWN_DOWNTIME_S
 from icestake.stake.ports import DAY_S
+from icestake.times import Time, survey_s, time_text, when_text
 from icestake.world.dozing import longest_sleep_s
 
 MOST_STAKE_ROUNDS = 1_500_000  # that the mean share is taken over, though it always has `_LEAST_ROUNDS`
@@ -41,16 +43,22 @@ UNABLE = (
 Data = dict[str, Any]
 
 
-def read_status(runs: Sequence[Path]) -> Data:
-    """As `icestake status --json` prints it. It covers the stakes that are planted and in these folders."""
+def read_status(runs: Sequence[Path], at: Time | None = None) -> Data:
+    """As `icestake status --json` prints it. It covers the stakes that are planted and in these folders.
+
+    It is as of the last round that had ended by `at`.
+    """
     now_s, abandoned = time.time(), all(map(is_abandoned, runs))
     run = open_run(runs, tables=("estimates", "alarms", "traffic", "uncollected", "energy"), current=("alarms",))
     if not run.rounds:
         raise UserError(f"{runs[0]} holds no whole round yet; try again after its first")
-    t_s, lag_s = run.rounds * run.round_s, behind_s(run, runs[0], now_s)
+    end_s, start = run.rounds * run.round_s, run.scenario.start
+    asked_s = end_s if at is None else survey_s(at, start, present_s(run, runs[0], now_s, end_s))
+    rounds = min(max(run.rounds_by(asked_s), 1), run.rounds)
+    t_s, lag_s = rounds * run.round_s, behind_s(run, runs[0], now_s) * (rounds == run.rounds)
     rows = np.flatnonzero(_counted(run, t_s))
     news = News(run) if is_office(runs[0]) else None
-    (first_round, mean_usable, newest), sent_bytes, fill, alarms = _read_tables(run, is_from_office=bool(news))
+    (first_round, mean_usable, newest), sent_bytes, fill, alarms = _read_tables(run, rounds, bool(news))
     usable, silent = np.zeros(len(run.ids), bool), np.ones(len(run.ids), bool)
     silent[run.scenario.stakes.planted_s > t_s - SILENT_ROUNDS * run.round_s] = False
     usable[newest.stake], silent[newest.stake] = newest.usable, is_silent(newest, run.round_s)
@@ -71,7 +79,8 @@ def read_status(runs: Sequence[Path]) -> Data:
     recorded = read_hazards(runs)
     return {
         "t_s": t_s,
-        "round": run.rounds,
+        "start": start and start.isoformat(),
+        "round": rounds,
         "rounds": run.scenario.rounds,
         "office": news is not None,
         "stopped": bool(lag_s) or (abandoned and not run.complete),
@@ -88,7 +97,7 @@ def read_status(runs: Sequence[Path]) -> Data:
         "inspections": [
             {"id": each.name, "t_s": each.t_s, "until_s": each.until_s, "note": each.note}
             for each in read_inspections(runs)
-            if t_s < each.until_s
+            if t_s < each.until_s and (at is None or each.t_s <= asked_s)
         ],
         "budget": None
         if news
@@ -97,7 +106,7 @@ def read_status(runs: Sequence[Path]) -> Data:
             "mean_share": _mean(sent_bytes[rows] / budget),
             "most_share": float(sent_bytes.max() / budget),
         },
-        "batteries": run.drawn and {"flat": names[np.isfinite(run.drawn.flat_s)].tolist()},
+        "batteries": run.drawn and {"flat": names[run.drawn.flat_s <= t_s].tolist()},
         "collection": {
             "most_uncollected": _finite(float(np.fmax.reduce(fill))),
             "nearly_full": names[(fill >= NEARLY_FULL) & (fill < 1)].tolist(),
@@ -126,22 +135,23 @@ def _counted(run: Run, t_s: float) -> np.ndarray:
     return (run.scenario.stakes.planted_s <= t_s) & (run.recorded_from_s <= t_s)
 
 
-def _read_tables(run: Run, is_from_office: bool) -> Iterator[Any]:
-    """Many folders' tables are read side by side."""
+def _read_tables(run: Run, rounds: int, is_from_office: bool) -> Iterator[Any]:
+    """As of so many rounds. Many folders' tables are read side by side."""
+    news_s = math.inf if rounds == run.rounds else rounds * run.round_s
     readers: list[Callable[[], Any]] = [
-        partial(_recent, run, math.inf if is_from_office else 2 * run.round_s),
-        partial(_last_hour_bytes, run, run.rounds * run.round_s),
-        partial(_fills, run),
-        partial(standing_alarms, run.record),
+        partial(_recent, run, rounds, math.inf if is_from_office else 2 * run.round_s),
+        partial(_last_hour_bytes, run, rounds * run.round_s),
+        partial(_fills, run, news_s),
+        partial(standing_alarms, run.record, news_s),
     ]
     workers = min(cores(), len(readers)) if len(run.record.runs) >= _MANY_FOLDERS else 1
     return forked_map(lambda place: readers[place](), range(len(readers)), workers)
 
 
-def _recent(run: Run, oldest_s: float) -> tuple[int, float | None, Estimates]:
+def _recent(run: Run, rounds: int, oldest_s: float) -> tuple[int, float | None, Estimates]:
     """The first of the latest rounds, the usable share of their stake-rounds, and the estimates at their end."""
-    count = min(max(MOST_STAKE_ROUNDS // len(run.ids), _LEAST_ROUNDS), _MOST_ROUNDS, run.rounds)
-    ends_s = np.arange(run.rounds - count + 1, run.rounds + 1) * run.round_s
+    count = min(max(MOST_STAKE_ROUNDS // len(run.ids), _LEAST_ROUNDS), _MOST_ROUNDS, rounds)
+    ends_s = np.arange(rounds - count + 1, rounds + 1) * run.round_s
     usable = counted = 0
     since_s = ends_s[0] - oldest_s
     for t_s, newest in zip(ends_s, run.record.snapshots(ends_s, since_s - longest_sleep_s(run.round_s)), strict=True):
@@ -149,7 +159,7 @@ def _recent(run: Run, oldest_s: float) -> tuple[int, float | None, Estimates]:
         newest = newest.take(np.fmax(newest.t_s, newest.next_s) >= since_s)
         is_counted = _counted(run, t_s)
         usable, counted = usable + int(newest.usable[is_counted[newest.stake]].sum()), counted + int(is_counted.sum())
-    return run.rounds - count + 1, usable / counted if counted else None, newest
+    return rounds - count + 1, usable / counted if counted else None, newest
 
 
 def _last_hour_bytes(run: Run, t_s: float) -> np.ndarray:
@@ -161,9 +171,9 @@ def _last_hour_bytes(run: Run, t_s: float) -> np.ndarray:
     return total.astype(np.int64)
 
 
-def _fills(run: Run) -> np.ndarray:
+def _fills(run: Run, t_s: float = math.inf) -> np.ndarray:
     """NaN for a stake that has never said, and infinite for one that can take no readings."""
-    fill = LogFills(run.record).at()
+    fill = LogFills(run.record).at(t_s)
     run.refuse_strangers()
     return fill
 
@@ -179,10 +189,10 @@ def _mean(values: np.ndarray) -> float | None:
 def describe(status: Data) -> str:
     """The status, worded for a terminal."""
     stage = "the run is over" if status["round"] == status["rounds"] else f"of {status['rounds']:,}"
-    stage = "the office's newest news" if status["office"] else stage
-    lines = [f"{len(status['stakes']):,} stakes at {status['t_s']:,.0f} s, round {status['round']:,} ({stage})"]
+    stage = "the office's newest news" if status["office"] and status["round"] == status["rounds"] else stage
+    lines = [f"{len(status['stakes']):,} stakes at {_when(status['t_s'], status)}, round {status['round']:,} ({stage})"]
     if status["stopped"]:
-        when = f"{status['behind_s']:,.0f} s ago" if status["behind_s"] else "before its end"
+        when = f"{time_text(status['behind_s'])} ago" if status["behind_s"] else "before its end"
         cause = "no news has been imported" if status["office"] else "no host has published"
         lines.append(f"STOPPED {when}: {cause} since. All below is as of then.")
     if skipped := status["skipped_rounds"]:
@@ -214,7 +224,10 @@ def _rows(status: Data) -> Iterator[tuple[str, str]]:
     )
     if status["office"]:
         ages_s = [status["t_s"] - each["published_s"] for each in stakes if each["published_s"] is not None] or [0]
-        yield "reports", f"half are under {np.median(ages_s):,.0f} s old, and the oldest is {max(ages_s):,.0f} s"
+        yield (
+            "reports",
+            f"half are under {time_text(np.median(ages_s))} old, and the oldest is {time_text(max(ages_s))}",
+        )
     else:
         yield "", "by the stakes' own regions; `icestake check` holds those against the truth"
     why = "whose report is overdue, or whose gateway is quiet"
@@ -228,13 +241,15 @@ def _rows(status: Data) -> Iterator[tuple[str, str]]:
         yield "", f"that counts the stakes named, in {len(status['alarms']):,} alarms"
     yield from _some(
         [
-            f"{each['kind']} about {each['about']!r}, raised by {each['stake']!r} at {each['t_s']:,.0f} s"
+            f"{each['kind']} about {each['about']!r}, raised by {each['stake']!r} at {_when(each['t_s'], status)}"
             for each in reversed(status["alarms"])
         ]
     )
     if inspections := status["inspections"]:
         yield "inspections", f"{len(inspections):,} in force"
-        yield from _some([f"{each['id']} until {each['until_s']:,.0f} s: {each['note']!r}" for each in inspections])
+        yield from _some(
+            [f"{each['id']} until {_when(each['until_s'], status)}: {each['note']!r}" for each in inspections]
+        )
     if budget:
         busiest = max(stakes, key=lambda each: each["bytes_last_hour"])["id"]
         used = f"{budget['mean_share']:.0%} of {budget['bytes_per_hour']:,} bytes in the last hour"
@@ -245,14 +260,20 @@ def _rows(status: Data) -> Iterator[tuple[str, str]]:
         yield from _collection(status["collection"], stakes)
 
 
+def _when(t_s: float, status: Data) -> str:
+    if status["start"]:
+        return when_text(t_s, datetime.fromisoformat(status["start"]))
+    return time_text(t_s) if t_s >= 3600 else f"{t_s:,.0f} s"
+
+
 def _silence(stake: Data, status: Data) -> str:
     if stake["published_s"] is None:
         return "publishes nothing"
     if (stake["next_s"] or stake["published_s"]) < status["t_s"] * (1 - 2 / status["round"]):  # two rounds ago
-        return f"last published at {stake['published_s']:,.0f} s"
+        return f"last published at {_when(stake['published_s'], status)}"
     if stake["age_s"] >= UNKNOWN_DOWNTIME_S:
         return "runs, but has heard nothing since it restarted"
-    return f"runs, but has heard nothing for {stake['age_s']:,.0f} s"
+    return f"runs, but has heard nothing for {time_text(stake['age_s'])}"
 
 
 def _batteries(flat: list[str], stakes: list[Data]) -> Iterator[tuple[str, str]]:
@@ -261,7 +282,7 @@ def _batteries(flat: list[str], stakes: list[Data]) -> Iterator[tuple[str, str]]
     if left:
         median, (least, stake) = left[len(left) // 2][0], left[0]
         said.append(f"at their mean power so far, half have {median:.1f} days left, and {stake!r} has {least:.1f}")
-    yield "batteries", "; ".join(said) or "energy/ has no rows yet"
+    yield "batteries", "; ".join(said) or "no stake has reported its charge"
     yield from _some([f"{each!r} is flat" for each in flat])
 
 

@@ -97,7 +97,7 @@ class Survey:
         self.runs = list(runs)
         source = Path(read_run(runs[0]).get("scenario", "scenario"))
         self.name = source.stem if source.stem != "scenario" else source.parent.name or runs[0].resolve().name
-        self.crs, self._first_box, self.stated = scenario.crs, scenario.box, scenario.sheet
+        self.crs, self.first_box, self.stated = scenario.crs, scenario.box, scenario.sheet
         self.round_s, self.map_scale = scenario.round_s, scenario.map_scale
         self.range_m, self.start = scenario.map_range_m, scenario.start
         self.gps, self.planted_s = scenario.stakes.gps, scenario.stakes.planted_s
@@ -106,7 +106,7 @@ class Survey:
         self.inspections, self.recorded = read_inspections(runs), read_hazards(runs)
         self._ground = scenario.ground
         self.max_slope_deg = scenario.ground.max_slope_deg if max_slope_deg is None else max_slope_deg
-        self.record, self.log = run.record, scenario.readings
+        self.record, self.log, self.drawn = run.record, scenario.readings, run.drawn
         hosts = run.machines.of_stake.tolist()
         self._due_s = np.array([run.machines.first_s.get(host, np.inf) for host in hosts]) + GRACE_ROUNDS * self.round_s
         self._held_readings = partial(held_readings, run, self.runs)
@@ -140,8 +140,8 @@ class Survey:
     def box(self) -> tuple[float, float, float, float]:
         """The scenario's, grown to hold all the ground that stakes have vouched for."""
         if self._travel_m < _STEP_M and self.log is None:
-            return self._first_box
-        xy = np.vstack([np.reshape(self._first_box, (2, 2)), self._trodden - _STEP_M, self._trodden + _STEP_M])
+            return self.first_box
+        xy = np.vstack([np.reshape(self.first_box, (2, 2)), self._trodden - _STEP_M, self._trodden + _STEP_M])
         x0, y0, x1, y1 = np.append(np.floor(xy.min(axis=0) / 1000), np.ceil(xy.max(axis=0) / 1000)) * 1000
         return float(x0), float(y0), float(x1), float(y1)
 
@@ -266,7 +266,7 @@ class Survey:
         """At each of these rising times, in one pass over the record."""
         if times_s[-1] > self.latest_s + _MOST_DAYS_ON * DAY_S:
             raise UserError(
-                f"a time may be at most {_MOST_DAYS_ON:,} days past the record's end, at {time_text(self.latest_s)}"
+                f"a time may be at most {_MOST_DAYS_ON:,} days past the record's end, at {self.when(self.latest_s)}"
             )
         for t_s in times_s:
             before = self.past.snapshot(t_s - GRACE_ROUNDS * self.round_s)

@@ -247,7 +247,9 @@ class Console:
         try:
             saved.save(self._paths["file"])
             page = self._paths["page"]
-            write_ground_page(page, ground, saved.survey, summary, saved.at, saved.clear, PAGE_EVERY_S, saved.stamp)
+            write_ground_page(
+                page, ground, saved.survey, summary, saved.at, saved.clear, PAGE_EVERY_S, saved.stamp, saved.start
+            )
             self._warn("files", "")
         except UserError as error:
             self._warn("files", "the saved map is out of date", f": {error}")

@@ -173,7 +173,8 @@ class Fleet:
 
     def write_handheld(self, name: str, devices: Devices, subfolder: str = "") -> None:
         if not (ground := self.folder / GROUND_FILE).exists():
-            blank_map(self.scenario.survey or self.folder.name, self._ground()).save(ground)
+            blank = blank_map(self.scenario.survey or self.folder.name, self._ground())
+            blank.model_copy(update={"start": self.scenario.start}).save(ground)
         (folder := self.folder / subfolder).mkdir(exist_ok=True)
         own: dict[str, Any] = {"id": name, "devices": {**devices, "data": "."}}
         own["map"] = {"ground": os.path.relpath(ground, folder), "file": "map.json", "page": "map.html"}

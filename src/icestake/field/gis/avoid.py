@@ -18,6 +18,7 @@ from icestake.field.gis.vectors import VectorLayer, read_layers, refuse_unread_a
 from icestake.field.gis.written import HAS_RADIUS
 from icestake.field.ground import Hazard
 from icestake.world.datum import Move, between, from_degrees
+from icestake.world.sheet import read_sheet
 
 _FAR_M = 50_000.0  # a corner this far off, which some slip would put in the survey, is taken for that slip
 _OF_RADIUS = re.compile("radius|diameter|proximity", re.IGNORECASE)
@@ -58,6 +59,23 @@ def read_polygons(path: Path, crs: str | None, box: Box) -> shapely.Geometry:
     if area.is_empty:
         raise UserError(f"{path}: it has no polygon in the survey; {_needs(crs)}")
     return area
+
+
+def read_way(path: Path, crs: str | None, box: Box) -> shapely.MultiLineString:
+    """All the lines of a file, or the corners in a table from `route`. One that is there twice counts once."""
+    if path.suffix.lower() == ".csv":
+        lines = [np.column_stack(read_sheet(path, ("x", "y")).numbers(x=None, y=None))]
+    else:
+        with vector_files(path, every_member=True) as files:
+            layers = [layer for file in files for layer in read_layers(file)]
+            layers = [each._replace(shapes=each.shapes[shapely.get_dimensions(each.shapes) == 1]) for each in layers]
+            features = [each for layer in layers if len(layer.shapes) for each in _outlines(layer, crs, box)]
+        if not all(features):
+            raise UserError(f"{path}: one of its lines lies outside the survey; {_needs(crs)}")
+        lines = [ring for outlines in features for outline in outlines for ring in outline.rings]
+    if not (distinct := {line.round(2).tobytes(): line for line in lines if np.ptp(line, axis=0).any()}):
+        raise UserError(f"{path}: there is no route or track in it")
+    return shapely.MultiLineString(list(distinct.values()))
 
 
 def _needs(crs: str | None) -> str:

@@ -14,6 +14,9 @@ Box = tuple[float, float, float, float]
 
 _NUMBER = r"\s*([-+]?(?:\d+\.?\d*|\.\d+)(?:e[-+]?\d+)?)\s*°?\s*"
 _POINT = re.compile(rf"{_NUMBER}([NS]?)\s*,{_NUMBER}([EW]?)\s*", re.IGNORECASE)
+_SIXTIETHS = r"([0-5]?\d(?:\.\d+)?)\s*"
+_ANGLE = rf"(\d{{1,3}})(?:\s*°\s*|\s+){_SIXTIETHS}(?:['\u2032\u2019]\s*(?:{_SIXTIETHS}[\"\u2033\u201d]?\s*)?)?"
+_MINUTES = re.compile(rf"\s*(?:([NS])\s*)?{_ANGLE}([NS]?)[\s,]+(?:([EW])\s*)?{_ANGLE}([EW]?)\s*", re.IGNORECASE)
 
 
 def require_crs(crs: str | None, purpose: str, instead: str) -> str:
@@ -39,7 +42,7 @@ def parse_stop(
     text: str, option: str, ids: Collection[str], crs: str | None, box: Box, degrees: bool = False
 ) -> tuple[float, float] | str:
     """A point, or else a stake's id. One that looks like a point is written `stake:ID`."""
-    if not (ids and text.strip()) or _POINT.fullmatch(text):
+    if not (ids and text.strip()) or _POINT.fullmatch(_decimal(text)):
         if text in ids:
             raise UserError(f"{option} {text} is both a stake and a place; write stake:{text}, or add .0 to a number")
         return parse_point(text, option, crs, box, degrees)
@@ -50,9 +53,21 @@ def parse_stop(
     return name
 
 
+def _decimal(text: str) -> str:
+    """Degrees and minutes, as receivers show them, become decimal degrees. Each needs its one letter."""
+    if not (match := _MINUTES.fullmatch(text)):
+        return text
+    angles = []
+    for before, degrees, minutes, seconds, after in (match.groups("")[:5], match.groups("")[5:]):
+        if len(before + after) != 1:
+            return text
+        angles.append(f"{int(degrees) + float(minutes) / 60 + float(seconds or 0) / 3600:.9f}{before}{after}")
+    return ",".join(angles)
+
+
 def parse_point(text: str, option: str, crs: str | None, box: Box, degrees: bool = False) -> tuple[float, float]:
     """`X,Y` in the survey's metres, or `LAT,LON`: by `degrees`, by N/S and E/W, or because only that is in the box."""
-    match = _POINT.fullmatch(text)
+    match = _POINT.fullmatch(_decimal(text))
     if match is None:
         raise UserError(f"{option} takes X,Y in metres or LAT,LON in degrees, such as 46.51N,8.03E, not {text!r}")
     first = float(match[1]) * (-1 if match[2].upper() == "S" else 1)

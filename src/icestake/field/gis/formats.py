@@ -4,6 +4,7 @@ import os
 import re
 import sqlite3
 import tempfile
+from collections import Counter
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -35,6 +36,9 @@ class Layer(NamedTuple):
     kind: str  # an OGR geometry type
     geometry: np.ndarray  # in the survey's metres
     table: pa.Table  # its first column names the feature
+
+    def named(self, name: str) -> "Layer":
+        return self._replace(table=self.table.set_column(0, self.table.field(0), pa.repeat(name, len(self.table))))
 
 
 def check_destination(path: Path, suffixes: Collection[str], crs: str | None = None) -> str:
@@ -122,13 +126,17 @@ def _merged(layers: Sequence[Layer], crs: str, box: Box) -> Layer:
 def _write_gpx(path: Path, layers: Sequence[Layer], crs: str, box: Box) -> None:
     """Points become waypoints. GPX has no polygons, so they become closed tracks, like lines."""
     root = ElementTree.Element("gpx", version="1.1", creator="icestake", xmlns="http://www.topografix.com/GPX/1/1")
-    for layer in layers:
+    taken = Counter[str]()
+    for layer in sorted(layers, key=lambda each: (each.kind != "Point", each.kind == "Polygon")):
         for row, shape in zip(
             layer.table.to_pylist(), to_degrees(densified(layer.geometry, _STRAIGHT_M), crs, box), strict=True
         ):
             if layer.kind == "Point":
                 _describe(ElementTree.SubElement(root, "wpt", _place(shape.x, shape.y)), row, layer.name)
                 continue
+            key, name = next(iter(row.items()))
+            taken[name] += 1  # a receiver lists tracks by name, and may keep only one of each
+            row[key] = f"{name} border {taken[name]}" if taken[name] > 1 and layer.kind == "Polygon" else name
             if layer.name == "route":  # some handhelds navigate only routes, and others only tracks
                 route = _describe(ElementTree.SubElement(root, "rte"), row, layer.name)
                 for corner in shape.coords:
@@ -148,7 +156,11 @@ def _place(longitude: float, latitude: float) -> dict[str, str]:
 
 def _describe(element: ElementTree.Element, row: dict[str, object], kind: str) -> ElementTree.Element:
     (_, name), *facts = row.items()
-    texts = {"name": str(name), "desc": ", ".join(f"{key} {value}" for key, value in facts), "type": kind}
+    texts = {
+        "name": str(name),
+        "desc": ", ".join(str(value) if key == "note" else f"{key} {value}" for key, value in facts),
+        "type": kind,
+    }
     for tag, text in texts.items():
         ElementTree.SubElement(element, tag).text = _NOT_IN_XML.sub("\ufffd", text)
     return element

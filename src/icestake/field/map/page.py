@@ -6,6 +6,7 @@ import json
 import time
 import zlib
 from collections.abc import Sequence
+from datetime import datetime
 from importlib import resources
 from itertools import repeat
 from pathlib import Path
@@ -26,7 +27,8 @@ from icestake.field.links.reading_age import NEAR, link_ages_s
 from icestake.field.map.frames import COLOURS, LARGEST_DRAWN_M, Frame, ground_bounds, view_bounds
 from icestake.field.routing.route import MARGIN_M, longest_step_m, walkable_ground
 from icestake.field.shapes import polygons_of
-from icestake.field.survey import STATES, Moment, time_text
+from icestake.field.survey import STATES, Moment
+from icestake.times import when_text
 
 _STEP_M = 0.05  # of positions and axes
 _ZONE_STEP_M = 0.25
@@ -59,7 +61,7 @@ def write_page(
     gaps = [shapely.MultiPolygon(possible_gaps(each.ground, survey.range_m)).simplify(1) for each in frames]
     columns |= _ring_columns("gap", gaps, origin, _ZONE_STEP_M)
     view = view_bounds([frame.moment for frame in frames])
-    _write(path, survey.name, [frame.ground for frame in frames], view, about, columns)
+    _write(path, survey.name, [frame.ground for frame in frames], view, about, columns, survey.start)
 
 
 def write_ground_page(
@@ -71,21 +73,22 @@ def write_ground_page(
     words: Sequence[Word] = (),
     every_s: float | None = None,
     stamp: Stamp | None = None,
+    start: datetime | None = None,
 ) -> None:
     """A handheld's map, which has zones and hazards but no stakes. `words` say how long its clear ground lasts.
 
     The page is as old as the map's `stamp`, however lately it was drawn.
     """
-    frame = {"t": ground.t_s, "time": time_text(ground.t_s), "summary": summary}
+    frame = {"t": ground.t_s, "time": when_text(ground.t_s, start), "summary": summary}
     origin = np.array(ground.box[:2])
     words = sorted((word for word in words if word.until_s > ground.t_s), key=lambda word: word.until_s)
     about: dict[str, Any]
     about = {"ids": [], "gps": [], "frames": [frame], "crevasses": [[]], "handheld": (at - origin).tolist()}
-    about |= {"caution": CAUTION, "wordsUntil": [time_text(word.until_s) for word in words]}
+    about |= {"caution": CAUTION, "wordsUntil": [when_text(word.until_s, start) for word in words]}
     about["watch"] = _watch(max(every_s, stamp.every_s), stamp.unix_s) if every_s and stamp else _watch(every_s)
     columns = _ring_columns("word", [word.area for word in words], origin, _FINE_STEP_M)
     columns |= _ring_columns("gap", [None], origin, _ZONE_STEP_M)
-    _write(path, name, [ground], ground_bounds(ground, at), about, columns | {"lobes": (np.empty(0), 1, 0)})
+    _write(path, name, [ground], ground_bounds(ground, at), about, columns | {"lobes": (np.empty(0), 1, 0)}, start)
 
 
 def _watch(every_s: float | None, written_s: float | None = None) -> dict[str, float] | None:
@@ -93,7 +96,13 @@ def _watch(every_s: float | None, written_s: float | None = None) -> dict[str, f
 
 
 def _write(
-    path: Path, name: str, grounds: list[Ground], view: Sequence[float], about: dict[str, Any], columns: "_Columns"
+    path: Path,
+    name: str,
+    grounds: list[Ground],
+    view: Sequence[float],
+    about: dict[str, Any],
+    columns: "_Columns",
+    start: datetime | None,
 ) -> None:
     newest = grounds[-1]
     origin = np.array(newest.box[:2])
@@ -119,7 +128,7 @@ def _write(
         "margin": MARGIN_M,
         "longestStep": longest_step_m(),
         "hazards": [{"kind": kind, "what": KINDS[kind], "name": name} for kind, name, _ in newest.hazards],
-        "inspections": [[_about_inspection(each, ground) for each in ground.inspected] for ground in grounds],
+        "inspections": [[_about_inspection(each, ground, start) for each in ground.inspected] for ground in grounds],
         "sightings": [[_about_sighting(each, origin) for each in ground.of_kind("hazard")] for ground in grounds],
         "states": STATES,
         "colours": COLOURS,
@@ -243,8 +252,8 @@ def _about_sighting(hazard: Hazard, origin: np.ndarray) -> dict[str, Any]:
     return {"name": name, "note": note, "at": (hazard.area.representative_point().coords[0] - origin).tolist()}
 
 
-def _about_inspection(inspection: Inspection, ground: Ground) -> dict[str, Any]:
-    times = {"at": time_text(inspection.t_s), "until": time_text(inspection.until_s)}
+def _about_inspection(inspection: Inspection, ground: Ground, start: datetime | None) -> dict[str, Any]:
+    times = {"at": when_text(inspection.t_s, start), "until": when_text(inspection.until_s, start)}
     return {"name": inspection.name, "note": inspection.note, "age": ground.t_s - inspection.t_s, **times}
 
 
@@ -260,7 +269,7 @@ def _crevasses(frames: list[Frame], origin: np.ndarray) -> list[list[dict[str, A
             "opened_by": ground.opened_by(crevasse.hazard) * (crevasse.state != "closed"),
             "unmeasured": unmeasured_text(crevasse.unmeasured_s),
             "key": key,
-            "first_seen": survey.date(crevasse.first_seen_s) or time_text(crevasse.first_seen_s),
+            "first_seen": survey.when(crevasse.first_seen_s),
             "line": _corners(crevasse.line, origin),
             "strips": [
                 _corners(strip.exterior, origin) for strip in polygons_of(crevasse.hazard) if crevasse.state != "closed"

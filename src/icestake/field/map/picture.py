@@ -1,6 +1,7 @@
 """One moment as a PNG picture: the whole survey, and a close-up in which the regions show."""
 
 from collections.abc import Sequence
+from datetime import datetime
 from pathlib import Path
 from typing import NamedTuple
 
@@ -23,7 +24,8 @@ from icestake.field.gis.formats import replacing
 from icestake.field.ground import KINDS, Ground
 from icestake.field.map.frames import COLOURS, LARGEST_DRAWN_M, Frame, ground_bounds, view_bounds
 from icestake.field.shapes import polygons_of
-from icestake.field.survey import STATES, time_text
+from icestake.field.survey import STATES
+from icestake.times import time_text, when_text
 
 _SIZE_IN, _DPI = (12.0, 7.0), 125
 _MAIN, _CLOSE_UP = (0.012, 0.02, 0.70, 0.89), (0.724, 0.02, 0.264, 0.4526)  # shares of the figure
@@ -67,13 +69,17 @@ def write_picture(path: Path, frame: Frame, truth: np.ndarray | None) -> None:
     _finish(path, figure, f"{survey.name} at {survey.when(moment.t_s)}", summary, _legend(scene))
 
 
-def write_ground_picture(path: Path, ground: Ground, name: str, summary: str, at: tuple[float, float]) -> None:
+def write_ground_picture(
+    path: Path, ground: Ground, name: str, summary: str, at: tuple[float, float], start: datetime | None = None
+) -> None:
     """A handheld's map, which has zones and hazards but no stakes."""
     figure, (x0, y0, x1, y1) = Figure(_SIZE_IN, _DPI), ground_bounds(ground, at)
     axes, _ = ground_panel(figure, _MAIN, ground, np.array([x0 + x1, y0 + y1]) / 2, (x1 - x0, y1 - y0))
     here = axes.plot(*at, "o", ms=8, c=COLOURS["ink"], mec="white", label="the handheld")
     barred = bar_legend(ground)
-    _finish(path, figure, f"{name} at {time_text(ground.t_s)}", summary, [*ground_legend(ground), *barred, *here])
+    _finish(
+        path, figure, f"{name} at {when_text(ground.t_s, start)}", summary, [*ground_legend(ground), *barred, *here]
+    )
 
 
 def _finish(path: Path, figure: Figure, title: str, summary: str, legend: list[Patch | Line2D]) -> None:

@@ -2,6 +2,7 @@
 
 import base64
 import io
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -20,28 +21,37 @@ from icestake.field.map.picture import bar_legend, ground_legend, ground_panel
 from icestake.field.report.figures import Figures
 from icestake.field.report.growth import Growth
 from icestake.field.report.legends import STRAIN_COLOURS, STRAIN_STEPS
+from icestake.field.routing.trip import Trip
+from icestake.field.survey import Moment
 from icestake.stake.ports import DAY_S
 from icestake.times import local
 
 _WIDE_IN, _DPI = 7.2, 170
 _KEY_IN = 0.75  # under a map
+_AROUND_M = 120.0  # of a trip
 _MOST_MARKS = 500  # arrows or crosses on a map
 _HALO = [patheffects.withStroke(linewidth=2.5, foreground="white")]
 
 
-def overview(figures: Figures, ground: Ground) -> str:
-    figure, axes = _map(figures, ground)
-    x, y = figures.moment.places.T
+def overview(moment: Moment, ground: Ground, trip: Trip | None = None) -> str:
+    """It shows only the ground round a trip, if there is one."""
+    figure, axes = _map(moment, ground, trip.way.buffer(_AROUND_M).bounds if trip and trip.way else None)
+    x, y = moment.places.T
     axes.scatter(x, y, np.clip(1500 / len(x), 0.05, 2), COLOURS["usable"], lw=0)
     marks = [Line2D([], [], ls="", marker=".", c=COLOURS["usable"], label="stake")]
-    marks += [Line2D([], [], c=COLOURS["crevasse"], label="crevasse; dashed if suspected")] * bool(figures.growth)
+    marks += [Line2D([], [], c=COLOURS["crevasse"], label="crevasse; dashed if suspected")] * bool(moment.crevasses)
+    if trip and trip.way:
+        marks += axes.plot(*trip.way.xy, c=COLOURS["ink"], lw=1.5, zorder=7, path_effects=_HALO, label="the trip")
+        ring = {"boxstyle": "circle,pad=0.15", "fc": "white", "ec": COLOURS["ink"], "lw": 0.8}
+        for name, xy in ("B", trip.way.coords[0]), *enumerate((each.at or each.goal for each in trip.stops), 1):
+            axes.annotate(str(name), xy, size=7, ha="center", va="center", bbox=ring, zorder=10)
     handles = [*ground_legend(ground), *bar_legend(ground), *marks]
     figure.legend(handles=handles, loc="lower center", ncols=3, frameon=False, fontsize=8)
     return _image(figure, "png")
 
 
 def strain_map(figures: Figures, ground: Ground) -> str:
-    (figure, axes), strain = _map(figures, ground, is_plain=True), figures.strain
+    (figure, axes), strain = _map(figures.moment, ground, is_plain=True), figures.strain
     squares = strain.corner[:, None] + strain.side_m * np.array([(0, 0), (1, 0), (1, 1), (0, 1)])
     norm = BoundaryNorm(STRAIN_STEPS, STRAIN_COLOURS.N, extend="both")
     axes.add_collection(
@@ -63,7 +73,7 @@ def strain_map(figures: Figures, ground: Ground) -> str:
 
 
 def flow_map(figures: Figures, ground: Ground) -> str:
-    (figure, axes), table = _map(figures, ground, is_plain=True), figures.velocities.table
+    (figure, axes), table = _map(figures.moment, ground, is_plain=True), figures.velocities.table
     x, y, vx, vy, speed = (
         table[name].to_numpy() for name in ("x", "y", "vx_m_per_day", "vy_m_per_day", "speed_m_per_day")
     )
@@ -99,14 +109,16 @@ def growth_chart(figures: Figures, growth: Growth) -> str:
     return _image(figure, "svg")
 
 
-def _map(figures: Figures, ground: Ground, is_plain: bool = False) -> tuple[Figure, Axes]:
+def _map(
+    moment: Moment, ground: Ground, bounds: Sequence[float] | None = None, is_plain: bool = False
+) -> tuple[Figure, Axes]:
     """As high as the survey's shape asks, with every crevasse named. A plain one has no zones."""
-    corners = np.reshape(view_bounds([figures.moment]), (2, 2))
+    corners = np.reshape(bounds or view_bounds([moment]), (2, 2))
     size_m = np.ptp(corners, axis=0) * 1.1
     high_in = float(np.clip(_WIDE_IN * size_m[1] / size_m[0], 3, 5 if is_plain else 6))
     figure, key = Figure((_WIDE_IN, high_in + _KEY_IN), _DPI), _KEY_IN / (high_in + _KEY_IN)
     axes, _ = ground_panel(figure, (0.002, key, 0.996, 0.998 - key), ground, corners.mean(axis=0), size_m, is_plain)
-    for crevasse in (each for each in figures.moment.crevasses if each.state != "closed"):
+    for crevasse in (each for each in moment.crevasses if each.state != "closed"):
         xy, colour = shapely.get_coordinates(crevasse.line), COLOURS["crevasse"]
         axes.plot(
             *xy.T, c=colour, lw=1.5, ls="--" if crevasse.state == "suspected" else "-", zorder=5, path_effects=_HALO

@@ -40,7 +40,7 @@ def report_parts(figures: Figures, ground: Ground) -> Iterator[str]:
     grid = f" Maps are in {survey.crs}, with grid north up." if survey.crs else ""
     yield tag("p", f"From {survey.when(figures.from_s)} to {survey.when(moment.t_s)}.{grid}")
     yield bullets(_summary(figures, ground))
-    yield image(charts.overview(figures, ground), "Map of stakes, crevasses and closed ground")
+    yield image(charts.overview(moment, ground), "Map of stakes, crevasses and closed ground")
     if hazards := hazard_rows(moment):
         rows = [(row["note"], row["seen"], place_text(row["at"]), row["id"]) for row in hazards]
         yield from (tag("h2", "Hazards that crews saw"), table(("Note", "Seen", "Now near", "Id"), rows))

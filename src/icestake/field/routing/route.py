@@ -40,7 +40,19 @@ def find_route(
 ) -> shapely.LineString:
     """Keeps `margin_m` from all but clear ground, except for stepping from an end that is itself nearer."""
     check_margin(margin_m)
+    return _route_on(ground, walkable_ground(ground, margin_m), start, end, margin_m)
+
+
+def ground_reached(ground: Ground, start: tuple[float, float], margin_m: float) -> shapely.Polygon:
+    """All that a route from there can lead to."""
+    check_margin(margin_m)
     walkable = walkable_ground(ground, margin_m)
+    return walkable[_step_in("start", shapely.Point(start), ground, walkable, margin_m)[0]]
+
+
+def _route_on(
+    ground: Ground, walkable: np.ndarray, start: tuple[float, float], end: tuple[float, float], margin_m: float
+) -> shapely.LineString:
     first, first_steps = _step_in("start", shapely.Point(start), ground, walkable, margin_m)
     last, last_steps = _step_in("destination", shapely.Point(end), ground, walkable, margin_m)
     if first != last:
@@ -71,10 +83,11 @@ def beside_stake(ground: Ground, place: tuple[float, float], margin_m: float) ->
 
 def route_through(ground: Ground, stops: Sequence[tuple[float, float]], margin_m: float) -> shapely.LineString:
     """From the first of the stops to the last, by way of the others in their order."""
-    corners = [stops[0]]
+    check_margin(margin_m)
+    corners, walkable = [stops[0]], walkable_ground(ground, margin_m)
     for number, (start, end) in enumerate(pairwise(stops), 1):
         try:
-            corners += find_route(ground, start, end, margin_m).coords[1:]
+            corners += _route_on(ground, walkable, start, end, margin_m).coords[1:]
         except NoRouteError as reason:
             if len(stops) == 2:
                 raise
