@@ -20,6 +20,7 @@ from icestake.field.crevasses.inventory import Crevasse
 from icestake.field.fitness import refuse_to_run
 from icestake.field.gis.avoid import read_avoided, read_way
 from icestake.field.gis.enclosure import barred_by, outlines_of
+from icestake.field.gis.formats import Layer
 from icestake.field.ground import KINDS, Ground, Hazard, Seen
 from icestake.field.lasting_route import lasting_ground, lasting_route
 from icestake.field.links.acks import acknowledged
@@ -29,7 +30,7 @@ from icestake.field.routing.trip import Stop, Trip, round_trip
 from icestake.field.shapes import region_polygons
 from icestake.field.survey import STATES, Moment, Survey
 from icestake.field.zones import hazard_files
-from icestake.field.zones.inspections import check_note
+from icestake.field.zones.inspections import check_note, read_inspections, record_inspection
 from icestake.record.check import check_runs
 from icestake.record.clear_ground import clear_shares
 from icestake.record.crevasse_scores import crevasse_scores
@@ -234,6 +235,21 @@ class Run:
         write_report(Path(out), self.figures(start, end), title, lambda _: None)
         return Path(out) / PAGE
 
+    def write_off(self, stakes: str | Iterable[str], note: str, at: Time) -> str:
+        """Saves a crew's word that these dead stakes stood on sound ice `at` that time, and returns its id."""
+        survey, names = self.survey, {stakes} if isinstance(stakes, str) else set(stakes)
+        check_note(note)
+        if not names:
+            raise UserError("give at least one stake to write off")
+        if (t_s := survey_s(at, self.start, survey.sure_s)) > survey.sure_s:
+            raise UserError(f"that time is in the future: the run has reached {survey.when(survey.sure_s)}")
+        for name in sorted(names - survey.at(t_s).dead):
+            why = f"had not vanished by {survey.when(t_s)}; a stake that was pulled vanishes within a few hours"
+            raise UserError(f"{name!r} {why if name in survey.record.names else 'is not a stake of this survey'}")
+        name = record_inspection(survey.runs, t_s, t_s, note, shapely.Polygon(), sorted(names))
+        survey.inspections = read_inspections(survey.runs)
+        return name
+
     def record_hazard(self, area: Area, note: str, at: Time, *, width_m: float = 0.0) -> str:
         """Saves a hazard that a crew marked `at` that time, and returns its id. Later snapshots have it.
 
@@ -387,6 +403,18 @@ class Snapshot:
         if np.isnan(xy := self.moment.last_places[names.index(point)]).any():
             raise NoRouteError(f"stake {point!r} has never had a place")
         return Stop(point, "", _xy(xy))
+
+    def sites(self, stakes: int = 10, receivers: int = 2, gateways: int = 1) -> pa.Table:
+        """Up to so many of each that would win back clear ground, the most rewarding first, as in `sites.csv`."""
+        return self.site_layer(stakes, receivers, gateways).table
+
+    def site_layer(self, stakes: int, receivers: int, gateways: int) -> Layer:
+        from icestake.field.upkeep import losses, rows, sites  # loads the planner
+
+        counts = {"stake": stakes, "receiver": receivers, "gateway": gateways}
+        found = sites.best_sites(losses.Losses(self.moment, self.ground), counts)
+        is_clear = np.array([self.ground.clear.intersects(shapely.Point(each.xy)) for each in found], bool)
+        return rows.site_layer(found, self.moment.survey, is_clear)
 
     def cuts(self, way: shapely.Geometry | Location, *, lasting: Span = 0) -> list[Cut]:
         """Where a line, or a saved route, is not clear now or at any time in the span `lasting`."""

@@ -83,7 +83,7 @@ def test_ice_that_only_flows_on_loses_no_ground(tmp_path):
 
 def test_a_route_between_stakes_passes_its_stops_and_its_gpx_says_when_it_expires(dated, tmp_path):
     words = ["--from", "S100", "--via", "S107", "--via", "S190", "--to", "S200", "--for", "8h"]
-    assert "until 2027-06-11T08:00" in icestake("route", dated.run, *words, "--out", tmp_path / "way.gpx")
+    assert "until 2027-06-11 08:00 UTC" in icestake("route", dated.run, *words, "--out", tmp_path / "way.gpx")
     [row], [way] = read(tmp_path / "way.gpx", "routes", degrees=True)
     stops = shapely.points(dated.flow(dated.end_s)[[100, 107, 190, 200]])
     assert way.distance(stops).max() < 3 and (np.diff(shapely.line_locate_point(way, stops)) > 0).all()

@@ -14,7 +14,7 @@ READERS = {  # who needs each command, in the order of their work
     "To plan and simulate a survey": ("plan", "run", "check"),
     "For teams on the ice": ("briefing", "status", "map", "route", "recheck", "handheld", "hazard", "inspect"),
     "For the office": ("import", "crevasses", "export", "report", "readings"),
-    "To plant and look after real stakes": ("provision", "mark", "stake", "settings", "air"),
+    "To plant and look after real stakes": ("provision", "mark", "upkeep", "writeoff", "stake", "settings", "air"),
     "To talk to a running survey": ("ask", "submit", "collect"),
     "To run a cluster": ("host", "replace", "retire", "unblock"),
 }

@@ -72,15 +72,18 @@ def progress(survey: "Survey", steps: int) -> Iterator[Callable[[str], None]]:
 
 def describe(moment: "Moment", ground: "Ground | None" = None) -> None:
     """Says what time an answer is for, and what it could not take into account."""
+    import numpy as np
+
     from icestake.field.briefing import staleness
 
     line = f"At {moment.survey.when(moment.t_s)}: {moment.usable.sum():,} of {moment.planted:,} stakes usable"
     click.echo(line + (f", {ground.clear_km2:,.2f} km² of ground clear." if ground else "."))
     for line in staleness(moment):
         click.echo(line)
-    if gone := moment.stakes.take(moment.vanished & ~moment.overdue).ids:
+    counts = ~np.isin(moment.stakes.stake, moment.written_off)
+    if gone := moment.stakes.take(moment.vanished & ~moment.overdue & counts).ids:
         click.echo(f"Vanished while others carried on, and a hazard until heard again: {_some(gone)}.")
-    if late := moment.stakes.take(moment.overdue).ids:
+    if late := moment.stakes.take(moment.overdue & counts).ids:
         click.echo(f"Their reports are overdue, so their ground is closed until those arrive: {_some(late)}.")
     if len(moment.unpublished):
         click.echo(f"{len(moment.unpublished):,} planted stakes have no estimate in these folders.")

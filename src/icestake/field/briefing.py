@@ -71,7 +71,7 @@ def changes(then: Moment, now: Moment, after: Ground) -> Data:
         "clear_km2": {"then": before.clear_km2, "now": after.clear_km2},
         "ground_lost": _ground_lost(then, now, before, after, gaps),
         "visits": _visits(then, now, before, after),
-        "late": now.stakes.take(now.overdue & ~_are_unheard(now)).ids,
+        "late": now.stakes.take(now.overdue & ~_are_unheard(now) & ~np.isin(now.stakes.stake, now.written_off)).ids,
     }
 
 
@@ -95,7 +95,7 @@ def staleness(moment: Moment) -> Iterator[str]:
 def _inspections(then: Moment, now: Moment, ground: Ground) -> list[Data]:
     """Those in force, with what each lifts and where newer evidence has overtaken it; then those that have ended."""
     survey, rows = now.survey, []
-    ended = [each for each in survey.inspections if then.t_s < each.until_s <= now.t_s]
+    ended = [each for each in survey.inspections if then.t_s < each.until_s <= now.t_s and not each.stakes]
     for each in (*sorted(ground.inspected, key=lambda each: each.until_s), *ended):
         row: Data = {"id": each.name, "note": each.note, "t_s": each.t_s, "until_s": each.until_s}
         row |= {"until": survey.when(each.until_s), "ended": each in ended, "lifts": [], "overtaken": []}
@@ -232,7 +232,7 @@ def _causes(moment: Moment, ground: Ground) -> dict[str, np.ndarray]:
     for kind in ("moved", "speed", "gps", "ranging", "clock", "unproven"):
         about = {row_of[alarm.about] for alarm in alarms if alarm.kind == kind and alarm.about in row_of}
         rows[kind] = np.array(sorted(about), int)
-    return rows
+    return {cause: np.setdiff1d(own, moment.written_off) for cause, own in rows.items()}
 
 
 def _visits(then: Moment, now: Moment, earlier: Ground, ground: Ground) -> list[Data]:

@@ -35,6 +35,7 @@ class Inspection(NamedTuple):
     until_s: float
     note: str
     area: shapely.Geometry
+    stakes: tuple[str, ...] = ()  # if it writes off these dead ones, and has no area
 
 
 class Seen(NamedTuple):

@@ -76,7 +76,7 @@ def read_status(runs: Sequence[Path], at: Time | None = None) -> Data:
         columns |= {"mw": run.drawn.mw, "battery_days": np.maximum(run.drawn.empty_s - t_s, 0) / DAY_S}
     cells = zip(*(map(_finite, column[rows].tolist()) for column in columns.values()), strict=True)
     names, budget = np.array(run.ids, object), run.scenario.hardware.radio.budget_bytes_per_hour
-    recorded = read_hazards(runs)
+    inspected, recorded = read_inspections(runs), read_hazards(runs)
     return {
         "t_s": t_s,
         "start": start and start.isoformat(),
@@ -96,8 +96,13 @@ def read_status(runs: Sequence[Path], at: Time | None = None) -> Data:
         "damaged_hazards": [damage_text(*each) for each in recorded.damaged.items()],
         "inspections": [
             {"id": each.name, "t_s": each.t_s, "until_s": each.until_s, "note": each.note}
-            for each in read_inspections(runs)
-            if t_s < each.until_s and (at is None or each.t_s <= asked_s)
+            for each in inspected
+            if t_s < each.until_s and not each.stakes and (at is None or each.t_s <= asked_s)
+        ],
+        "written_off": [
+            {"id": each.name, "t_s": each.t_s, "stakes": each.stakes, "note": each.note}
+            for each in inspected
+            if each.stakes
         ],
         "budget": None
         if news
@@ -250,6 +255,9 @@ def _rows(status: Data) -> Iterator[tuple[str, str]]:
         yield from _some(
             [f"{each['id']} until {_when(each['until_s'], status)}: {each['note']!r}" for each in inspections]
         )
+    if written_off := status["written_off"]:
+        yield "written off", f"{len({name for each in written_off for name in each['stakes']}):,} stakes"
+        yield from _some([f"{each['id']}: {', '.join(map(repr, each['stakes']))}" for each in reversed(written_off)])
     if budget:
         busiest = max(stakes, key=lambda each: each["bytes_last_hour"])["id"]
         used = f"{budget['mean_share']:.0%} of {budget['bytes_per_hour']:,} bytes in the last hour"

@@ -45,7 +45,7 @@ from icestake.field.zones.broken_links import (
 )
 from icestake.field.zones.enclosed import enclosed_ground
 from icestake.field.zones.hazard_files import read_hazards
-from icestake.field.zones.inspections import in_force, read_inspections, ridden_on
+from icestake.field.zones.inspections import in_force, read_inspections, ridden_on, write_offs
 from icestake.field.zones.riding import Rides
 from icestake.field.zones.silenced import silenced_bars
 from icestake.field.zones.stretched import around, still_stretched, stretched_ground, stretched_stakes
@@ -435,7 +435,7 @@ class Moment:
         named = self._named_bars(crevasses)
         hazards = [Hazard(kind, name, area) for kind, name, bar in named if not (area := lifts.left_of(bar)).is_empty]
 
-        visited = {name for name, bar in self._vanished_bars.items() if lifts.of(bar)}
+        visited = {name for name, bar in self._vanished_bars.items() if lifts.of(bar)} | self._written_off
         barred = np.isin(stakes.stake, self._unheard) | np.array([name in visited for name in stakes.ids], bool)
         barred[[*self._held]] = True
         unpublished = len(np.setdiff1d(self.unpublished, self._unheard))
@@ -469,7 +469,9 @@ class Moment:
 
     def _named_bars(self, crevasses: Sequence[Crevasse]) -> list[tuple[str, str, Bar]]:
         named = [("crevasse", each.id, Bar(each.hazard, each.first_seen_s, each.links)) for each in crevasses]
-        return named + [("vanished", name, bar) for name, bar in self._vanished_bars.items()]
+        return named + [
+            ("vanished", name, bar) for name, bar in self._vanished_bars.items() if name not in self._written_off
+        ]
 
     def lifted_by(self, inspection: Inspection) -> list[tuple[str, str, Bar]]:
         """The kind, name and bar of each hazard that it lifts some of. Give it as it is in the ground's `inspected`."""
@@ -478,6 +480,31 @@ class Moment:
         named = self._named_bars(crevasses) + [("uncertain", "", bar) for bar in others + self._unheard_bars]
         lifts = Lifts([inspection], self.survey.ranging, self.t_s)
         return [(kind, name, bar) for kind, name, bar in named if lifts.of(bar)]
+
+    @cached_property
+    def _written_off(self) -> set[str]:
+        """The ids of the stakes that had vanished when a crew wrote them off, or were never heard at all."""
+        if not (seen_s := write_offs(self.survey.inspections, self.t_s)):
+            return set()
+        since_s = {self.stakes.names[stake]: -math.inf for stake in self._unheard}
+        since_s |= {name: bar.since_s for name, bar in self._vanished_bars.items()}
+        return {name for name, t_s in seen_s.items() if since_s.get(name, math.inf) <= t_s}
+
+    @cached_property
+    def written_off(self) -> np.ndarray:
+        """Their rows."""
+        return np.flatnonzero([name in self._written_off for name in self.stakes.names])
+
+    @property
+    def dead(self) -> set[str]:
+        """The ids of the stakes that could be written off."""
+        return {*self.gone, *(self.stakes.names[stake] for stake in self._unheard)}
+
+    @property
+    def sound_receivers(self) -> list[int]:
+        """The rows of the GPS stakes that have no `gps` alarm."""
+        alarmed = {alarm.about for alarm in self._alarms if alarm.kind == "gps"}
+        return [row for row in np.flatnonzero(self.survey.gps).tolist() if self.stakes.names[row] not in alarmed]
 
     @cached_property
     def _trail(self) -> Trail:
@@ -498,7 +525,11 @@ class Moment:
         survey, t_s = self.survey, self.t_s
         past = {then_s: survey.places_at(then_s) for then_s in search_times(min(t_s, survey.latest_s))}
         past[t_s] = self.places
-        visits = [each.t_s for each in in_force(survey.inspections, t_s)], self._was_gone
+        visits_s = {
+            *(each.t_s for each in in_force(survey.inspections, t_s)),
+            *write_offs(survey.inspections, t_s).values(),
+        }
+        visits = sorted(visits_s), self._was_gone
         since_s = vanished_since_s(self.stakes, self.vanished, survey.links, self._alarms, t_s, survey.round_s, *visits)
         gone, xy = self.stakes.take(self.vanished), np.full(self.places.shape, np.nan)
         xy[self.stakes.stake[self.usable]] = self.places[self.stakes.stake[self.usable]]
@@ -525,7 +556,11 @@ class Moment:
     @property
     def anywhere(self) -> list[str]:
         """The ids of the stakes that may stand on any ground, so that none is clear."""
-        return [self.stakes.names[stake] for stake, area in self._unplanned.items() if area is None]
+        return [
+            self.stakes.names[stake]
+            for stake, area in self._unplanned.items()
+            if area is None and stake not in self.written_off
+        ]
 
     @cached_property
     def _unanswered(self) -> list[Standing]:
@@ -555,6 +590,8 @@ class Moment:
         survey, links = self.survey, self.survey.ranging.links
         cut_s = cut_since_s(links, self._unanswered, self.stakes.names)
         torn = torn_links(survey.ranging, self.t_s, self._places_of_banks(cut_s), survey.range_m, cut_s)
+        is_explained = np.isin([links.a, links.b], self.written_off).any(axis=0) & (self._missed_s <= cut_s)
+        torn = torn.take(~(is_explained & np.isfinite(cut_s))[torn.link])  # cut only when its written-off end died
         torn = torn._replace(since_s=np.minimum(torn.since_s, self._missed_s[torn.link]))  # a later `cut` is no news
         once_cut_s = cut_since_s(links, survey.link_alarms.raised(self.t_s), self.stakes.names)
         parted = parted_links(links, self.t_s, self._trail, once_cut_s, survey.map_scale)
@@ -642,7 +679,7 @@ class Moment:
         survey, planned = self.survey, np.setdiff1d(self._unheard, [*self._unplanned])
         places = unheard_places(planned, survey.waypoints, survey.planted_s, self._trail)
         places |= {stake: area or shapely.box(*survey.box) for stake, area in self._unplanned.items()}
-        return [Bar(area, survey.planted_s[stake]) for stake, area in places.items()]
+        return [Bar(area, survey.planted_s[stake]) for stake, area in places.items() if stake not in self.written_off]
 
     def _places_of_banks(self, cut_s: np.ndarray) -> np.ndarray:
         """The end of a cut link may have given up its place since. It is then put where it last stood."""

@@ -25,7 +25,7 @@ from icestake.engines.device.vetting import is_remote
 from icestake.errors import UserError
 from icestake.field.fitness import refuse_to_plant
 from icestake.field.gis.coordinates import to_degrees
-from icestake.field.gis.formats import Layer, write_layers
+from icestake.field.gis.formats import Layer, write_layers, write_table
 from icestake.field.ground import Ground
 from icestake.field.handheld_map import blank_map
 from icestake.field.plan.folder import NO_SPEED
@@ -37,7 +37,6 @@ from icestake.fleet.rounds import refuse_short_rounds
 from icestake.office.authority import KEY_FILE
 from icestake.stake.ports import address
 from icestake.stake.uplink.seals import stake_key
-from icestake.storage.csv_file import write_csv
 from icestake.world.document import read_bytes
 from icestake.world.scenario import SCENARIO_FILE, Scenario, load_scenario
 
@@ -90,7 +89,7 @@ def provision(
         refuse_short_rounds(sample.told, scenario.stakes.xy, scenario.name)
         if marks:
             mark_fleet(fleet.folder, read_marks(marks), marks)
-        fleet.write_waypoints()
+        write_waypoints(fleet.scenario, fleet.folder)
         ports = {"radio": "/dev/ttyUSB0", "gps": "/dev/ttyACM0"}
         fleet.write_handheld(
             "handheld", ports | {key: given[key] for key in (*ports, "secret", "private_link") if key in given}
@@ -180,30 +179,31 @@ class Fleet:
         own["map"] = {"ground": os.path.relpath(ground, folder), "file": "map.json", "page": "map.html"}
         _write_device(folder / HANDHELD_FILE, tomli_w.dumps(own | self._shared))
 
-    def write_waypoints(self) -> None:
-        scenario, stakes, crs = self.scenario, self.scenario.stakes, self._shared["crs"]
-        order = planting_order(stakes.xy, stakes.gps)
-        xy = planting_places(scenario)[order]
-        points, is_placed = shapely.points(xy), np.isfinite(xy[:, 0])
-        degrees = np.full((len(order), 2), np.nan)
-        degrees[is_placed] = shapely.get_coordinates(to_degrees(points[is_placed], crs, scenario.box)).round(8)
-        ids = [stakes.ids[row] for row in order]
-        numbers = {"x": xy[:, 0], "y": xy[:, 1], "latitude": degrees[:, 1], "longitude": degrees[:, 0]}
-        brief = {"id": ids, "order": np.arange(len(ids)) + 1, "gps": stakes.gps[order].astype(int)}
-        whole = brief | {name: pa.array(column, from_pandas=True) for name, column in numbers.items()}
-        whole["altitude_m"] = scenario.ice.altitudes(stakes.planted_s)[order]
-        whole["address"] = [f"0x{each:012x}" for each in scenario.addresses[order].tolist()]
-        whole["file"] = [f"{folder_name(name, scenario)}/{STAKE_FILE}" for name in ids]
-        write_csv(pa.table(whole), self.folder / MANIFEST_FILE)
-        layer = Layer("stake", "Point", points[is_placed], pa.table(brief).filter(is_placed))
-        write_layers(self.folder / WAYPOINTS_FILE, [layer], crs, scenario.box)
-
     def _ground(self) -> Ground:
         scenario, files, xy = self.scenario, self.scenario.ground, self.scenario.stakes.xy
         outline, elevation = (self.folder / name if name else None for name in (files.outline, files.elevation))
         terrain = read_terrain(outline, elevation, scenario.crs, lambda: xy[np.isfinite(xy[:, 0])])
         hazards, nothing = terrain.hazards(scenario.box, files.max_slope_deg), shapely.Polygon()
         return Ground(0.0, scenario.crs, scenario.box, nothing, hazards, terrain.ice, map_scale=scenario.map_scale)
+
+
+def write_waypoints(scenario: Scenario, folder: Path) -> None:
+    stakes, crs = scenario.stakes, shared_settings(scenario)["crs"]
+    order = planting_order(stakes.xy, stakes.gps)
+    xy = planting_places(scenario)[order]
+    points, is_placed = shapely.points(xy), np.isfinite(xy[:, 0])
+    degrees = np.full((len(order), 2), np.nan)
+    degrees[is_placed] = shapely.get_coordinates(to_degrees(points[is_placed], crs, scenario.box)).round(8)
+    ids = [stakes.ids[row] for row in order]
+    numbers = {"x": xy[:, 0], "y": xy[:, 1], "latitude": degrees[:, 1], "longitude": degrees[:, 0]}
+    brief = {"id": ids, "order": np.arange(len(ids)) + 1, "gps": stakes.gps[order].astype(int)}
+    whole = brief | {name: pa.array(column, from_pandas=True) for name, column in numbers.items()}
+    whole["altitude_m"] = scenario.ice.altitudes(stakes.planted_s)[order]
+    whole["address"] = [f"0x{each:012x}" for each in scenario.addresses[order].tolist()]
+    whole["file"] = [f"{folder_name(name, scenario)}/{STAKE_FILE}" for name in ids]
+    write_table(folder / MANIFEST_FILE, pa.table(whole))
+    layer = Layer("stake", "Point", points[is_placed], pa.table(brief).filter(is_placed))
+    write_layers(folder / WAYPOINTS_FILE, [layer], crs, scenario.box)
 
 
 def planting_places(scenario: Scenario) -> np.ndarray:

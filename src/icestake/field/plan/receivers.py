@@ -56,6 +56,11 @@ def further_receivers(
     return some[_best(_draw_errors(_range_jacobian(xy, links), picks, some, rng), min(count, len(some)))].tolist()
 
 
+def error_ensemble(xy: np.ndarray, links: np.ndarray, picks: list[int], rng: np.random.Generator) -> np.ndarray:
+    """Of all the stakes, with receivers at the `picks`, as `_draw_errors` gives it."""
+    return _draw_errors(_range_jacobian(xy, links), picks, np.arange(len(xy)), rng)
+
+
 def pieces(count: int, links: np.ndarray) -> np.ndarray:
     """A label for each stake, shared by those that links join."""
     return connected_components(coo_array((np.ones(len(links)), links.T), (count, count)), directed=False)[1]

@@ -39,9 +39,12 @@ def check_note(note: str) -> None:
         raise UserError("--note has characters that cannot be printed")
 
 
-def record_inspection(runs: Sequence[Path], t_s: float, until_s: float, note: str, area: shapely.Geometry) -> str:
+def record_inspection(
+    runs: Sequence[Path], t_s: float, until_s: float, note: str, area: shapely.Geometry, stakes: Sequence[str] = ()
+) -> str:
     """Syncs it into every folder, and returns its name. The same again is the same file, unless that was withdrawn."""
     facts = {"t_s": t_s, "until_s": until_s, "note": note, "area": shapely.to_wkt(area, rounding_precision=-1)}
+    facts |= {"stakes": sorted(stakes)} if stakes else {}
     withdrawn = _withdrawn(runs)
     while (name := _name_of(content := json.dumps(facts, indent=2).encode() + b"\n")) in withdrawn:
         facts["replaces"] = name
@@ -149,7 +152,9 @@ def read_inspections(runs: Sequence[Path], warn: Callable[..., None] = log.warni
             continue
         facts = json.loads(content)
         area = shapely.from_wkt(facts["area"])
-        found[path.stem] = Inspection(path.stem, facts["t_s"], facts["until_s"], facts["note"], area)
+        found[path.stem] = Inspection(
+            path.stem, facts["t_s"], facts["until_s"], facts["note"], area, tuple(facts.get("stakes", ()))
+        )
     return sorted(found.values(), key=lambda each: (each.t_s, each.name))
 
 
@@ -159,7 +164,12 @@ def _name_of(content: bytes) -> str:
 
 
 def in_force(inspections: Sequence[Inspection], t_s: float) -> list[Inspection]:
-    return [each for each in inspections if each.t_s <= t_s < each.until_s]
+    return [each for each in inspections if each.t_s <= t_s < each.until_s and not each.stakes]
+
+
+def write_offs(inspections: Sequence[Inspection], t_s: float) -> dict[str, float]:
+    """When each stake was last written off by then."""
+    return {name: each.t_s for each in inspections if each.t_s <= t_s for name in each.stakes}
 
 
 def ridden_on(inspection: Inspection, trail: Trail) -> Inspection:

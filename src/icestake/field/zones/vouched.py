@@ -63,6 +63,11 @@ def find_zones(
     return Zones(shapely.MultiPolygon(polygons_of(clear).tolist()), unplaced)
 
 
+def ground_between(xy: np.ndarray, sheet: DataSheet) -> shapely.Geometry:
+    """What usable stakes at these places would vouch for."""
+    return _vouched(np.unique(xy, axis=0), sheet.link_range_m * sheet.terrain.map_scale, 0)
+
+
 def _vouched(xy: np.ndarray, range_m: float, unplaced: int) -> shapely.Geometry:
     """Triangles of neighbours, then links and stakes that are in none, each with its apron."""
     mesh = _triangulate(xy)
