@@ -1,6 +1,6 @@
 # A corner in dispute
 
-Entry: H17
+Entry: H17, R11
 
 **Found by** the test suite, after a redraw of `thin-dent`. A corner of a thin grid was turned, and one stake was usable and 12 m off for 59 rounds.
 
@@ -14,7 +14,30 @@ The corner is still turned: this widens it, and does not find the right links.
 
 **Cost.** Five thin grids had an open share of 0.687, against 0.710 some commits earlier.
 
-**Still open.** After [a later redraw](../project/what-a-partial-list-redrew.md) the same stake misleads again, for 14 rounds: it claims 4.6 m and is 13 m off. Its six links fit, its image is 9 m off too,
+**That was not enough.** After [a later redraw](../project/what-a-partial-list-redrew.md) the same stake misleads again, for 14 rounds: it claims 4.6 m and is 13 m off. Its six links fit, its image is 9 m off too,
 and in the rounds that I looked at, no peer's patch blames a link. Six fresh draws of the layout hold, with nobody misleading.
 
-**Tests.** `test_local_frame.py`, and `thin-dent` in `tests/open_bugs/test_regions.py`, which is expected to fail [again](../receivers/marks.md#what-it-uncovered).
+Once proven receivers no longer waited on thin ground, it [broke `honest`](../receivers/marks.md#what-it-uncovered) in 2 of 4 draws.
+
+## The doubt belongs in the links
+
+I drew the true excess and the residual of every link round that stake. The disputed stakes were two hops from it, and a rule about peers reaches one. Worse, their remaining links, which held the long paths, still pulled at full weight. That is what kept the corner turned.
+
+Now every link of a stake that has blamed two of its few has the variance of a mean blocked path, at both ends. It pulls a twentieth as hard, and carries that error in every world, so the particles take the doubt as far as the mesh would take the error. The rule about peers is deleted.
+
+| misleading stake-rounds in draws of `thin-dent` | 0 | 1 | 2 | 3 | open share of draw 0 |
+| --- | --- | --- | --- | --- | --- |
+| before | 45 | 16 | 0 | 0 | 0.536 |
+| links in dispute | 6 | 2 | | | 0.571 |
+| and a young mode on thin ground holds two deviations of its image | 0 | 0 | 0 | 0 | 0.547 |
+| with the first row below mended, and quick first wakes | DENT_ROW
+
+- **The corner now straightens.** That stake's error falls from 13 m to 6.5 m in two hours, where it stayed at 10 m.
+- **The six that were left** were all in the place's first eight rounds. Particles start from the image's nominal part, and the whole image said 4.5 m. So for 20 rounds the region holds that too.
+- **A wrong first version** counted those links in the misfit. Their large variance made all others seem to fit well, and regions round them shrank. On five rough grids it had 238 rows that were usable and outside, against 180 once they are left out.
+
+ROUGH
+
+The floor of `loose-modes-stay-loose.patch`, which held this case by closing all thin ground, is not needed.
+
+**Tests.** `doubts_its_link_to_a_peer`, and `thin-dent` in `test_awkward_ground.py`.

@@ -53,7 +53,7 @@ These include [growth in an early silence](../faults/growth-before-the-speed-is-
 
 ## A corner that escapes the floor
 
-**Still open.** Hidden blocked paths turn a corner of `thin-dent` by 8 to 13 m. One stake there has a mode of 1.3 m, which is too narrow for the floor, and an image of 3.5 m that is as far off. It misleads for up to 21 rounds running.
+**[Fixed since](a-corner-in-dispute.md#the-doubt-belongs-in-the-links).** Hidden blocked paths turn a corner of `thin-dent` by 8 to 13 m. One stake there has a mode of 1.3 m, which is too narrow for the floor, and an image of 3.5 m that is as far off. It misleads for up to 21 rounds running.
 That breaks `honest` in 2 of 4 draws, and in none of 4 on 0.10.0. There the corner is turned too, but the stake was 21 m wide for its first 80 rounds, probably by the wait on thin ground that proven receivers no longer have.
 
 I replayed other floors on the rows of five surveys. The figures are the share of usable rows that each keeps.
@@ -65,7 +65,7 @@ I replayed other floors on the rows of five surveys. The figures are the share o
 | a mode that is loose at 10 rounds stays so while its image is 1.5 times wider | 1 | 0.41 | 0.96 | 16 |
 | the same at 20 rounds, and twice as wide | 1 | 0.62 | 0.97 | 38 |
 
-The third is `benchmarks/tradeoffs/patches/loose-modes-stay-loose.patch`. With it, no stake misleads for over three rounds in either of those draws. I left it out, since it closes most sound ground with six neighbours, whose images are as vague as that corner's.
+The third was kept as a patch until then. With it, no stake misleads for over three rounds in either of those draws. I left it out, since it closes most sound ground with six neighbours, whose images are as vague as that corner's.
 
 It was then tried whole, on the guess that keeping 0.41 of the rows would only put thin ground back where 0.10.0 had it. All four draws of `thin-dent` held. But on seeds 51 and 52 the open share of
 `six-neighbours` fell from 0.324 to 0.023, where 0.10.0 has about 0.12, and the median reach rose from 4.3 m to 36 m. That closes such ground outright, so it stays out.

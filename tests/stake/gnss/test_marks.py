@@ -182,3 +182,17 @@ def test_the_tools_say_when_the_map_rests_on_unproven_receivers(tmp_path, gps):
 def test_three_proven_receivers_open_their_ground(tmp_path):
     report = judged(Plot(7, 6, lambda z: 0.5 + 0 * z, receivers=3).scenario(tmp_path, 35), tmp_path / "run")
     assert report.holds and report.scores.usable[-1].mean() > 0.8
+
+
+@pytest.mark.parametrize(("is_proven", "least", "most"), [(True, 0, 15), (False, 60, 90)])
+def test_a_first_map_on_unproven_receivers_waits_until_word_could_have_crossed_the_survey(
+    monkeypatch, is_proven, least, most
+):
+    """A sound receiver may stand 10 km away."""
+    monkeypatch.setattr("tests.stake.net.BOX", (-1000.0, -1000.0, 9000.0, 9000.0))
+    net = Net(grid())
+    net.marks = net.marks if is_proven else {}
+    for name in net.stakes.copy():
+        del net.stakes[name]
+        net.boot(name, wiped=True)
+    assert least <= next(number for number in range(most) if net.run(1).is_open("1,1"))

@@ -10,6 +10,8 @@ from icestake.stake.gnss.witnesses import WITNESSES
 from icestake.stake.model import Model
 
 WORD_ROUNDS = 38  # from the first beacons. Along a strip, an offset took 21 to show, and word of it 16 to come 2.4 km
+SHOWN_ROUNDS, WORD_RANGES = 21, 2.5  # the first of those, and the radio ranges that word goes in a slow round
+MARGIN_M = 1000.0  # the least by which the box's radius passes the survey's
 LEAST_ROUNDS = 6  # from the anchors' own test, which takes longer in crowded air
 RESTED_ROUNDS = 4  # without a new beacon, before a small survey has heard of all. A sprint repeats none that was lost
 
@@ -17,7 +19,9 @@ RESTED_ROUNDS = 4  # without a new beacon, before a small survey has heard of al
 class FirstMap:
     def __init__(self, beacons: Beacons, model: Model) -> None:
         self._beacons, self._round_s = beacons, model.round_s
-        self._due_s = WORD_ROUNDS * model.round_s  # a stake that comes to tested anchors counts from the survey's start
+        crossing = 2.0 * (model.box_radius_m - MARGIN_M) / (WORD_RANGES * model.range_m)
+        # From the survey's start, word must have had time to cross all of it. Later, the others hold any claim.
+        self._due_s = self._crossed_s = max(WORD_ROUNDS, SHOWN_ROUNDS + crossing) * model.round_s
         self.unbacked_s = -math.inf  # when its anchors were last both new and untested
 
     def may_open(self, now_s: float, is_backed: bool) -> bool:
@@ -26,7 +30,8 @@ class FirstMap:
         if not is_backed:
             if beacons.held and not (beacons.are_most_checked or self._waited_before):
                 self.unbacked_s = now_s
-                self._due_s = max(beacons.first_s + WORD_ROUNDS * round_s, now_s + LEAST_ROUNDS * round_s)
+                waits_s = beacons.first_s + WORD_ROUNDS * round_s, now_s + LEAST_ROUNDS * round_s
+                self._due_s = max(*waits_s, self._crossed_s)
             return False
         if now_s <= self._due_s and self._is_proven:
             self._due_s = -math.inf
