@@ -30,13 +30,20 @@ Now every link of a stake that has blamed two of its few has the variance of a m
 | before | 45 | 16 | 0 | 0 | 0.536 |
 | links in dispute | 6 | 2 | | | 0.571 |
 | and a young mode on thin ground holds two deviations of its image | 0 | 0 | 0 | 0 | 0.547 |
-| with the first row below mended, and quick first wakes | DENT_ROW
+| as landed, with quick first wakes too | 0 | 0 | 0 | 0 | 0.588 |
 
 - **The corner now straightens.** That stake's error falls from 13 m to 6.5 m in two hours, where it stayed at 10 m.
 - **The six that were left** were all in the place's first eight rounds. Particles start from the image's nominal part, and the whole image said 4.5 m. So for 20 rounds the region holds that too.
 - **A wrong first version** counted those links in the misfit. Their large variance made all others seem to fit well, and regions round them shrank. On five rough grids it had 238 rows that were usable and outside, against 180 once they are left out.
 
-ROUGH
+I then ran eight fresh grids of 130 stakes for an hour, with 15% of paths blocked by 4 m where the sheet says 5% by 3 m. Nobody misled in either version.
+
+| | open share | worst coverage | usable and outside | usable and over 7 m off |
+| --- | --- | --- | --- | --- |
+| the rule about peers | 0.328 | 0.954 | 96 | 6 |
+| links in dispute | 0.345 | 0.946 | 206 | 0 |
+
+So the large errors go, and more rows lie just outside: 1% of the usable ones, on ground that is far rougher than its sheet. That is a cost of deleting the old rule.
 
 The floor of `loose-modes-stay-loose.patch`, which held this case by closing all thin ground, is not needed.
 

@@ -43,7 +43,7 @@ I ran 40 stakes with eight unproven receivers, of which six were 4.5 m off. Ten 
 Of 30 sound surveys, two had 5.9 and 7.8. So the sharpest witness that stakes have would catch those two only by closing one sound survey in 15, whole and for good. I left the threshold as it is.
 As the wrong share nears all, or the sound ones stand further off, the two sets of inputs become the same.
 
-Among three or four unproven receivers, regions already hold the error that the others are too weak to rule out. FEW_UNPROVEN
+Among three or four unproven receivers, regions already hold the error that the others are too weak to rule out. With one of them 4 to 12 m off, all of 20 fresh surveys held, most by closing. So does the one survey that was known to fail, without its marks, at a coverage of 0.98. What is left of R9 is a bend of the links that matches the error, which is the same overlap.
 
 A mark overlaps in the same way (R5), since a fix and a mark differ by 0.66 m on each axis.
 
@@ -79,4 +79,4 @@ Take a survey within its bound, and let a surge beyond it begin as the stake goe
 Ice that is too fast from the first day is not that case: rows of the first three hours could grow by the speed that the fixes leave open. Handhelds and the office carry rows for an hour or more, so that would close their maps at the start of every survey on slow ice. I did not build it.
 The field tools bar a vanished stake's ground, and carry that bar at the raised bound.
 
-**Tests.** `on_fast_and_thin_ground`, `waits_until_word_could_have_crossed`, `leaves_the_ground_of_proven_ones_open`, `the_tools_say_when_the_map_rests` and `test_unchecked.py`.
+**Tests.** `on_fast_and_thin_ground`, `waits_until_word_could_have_crossed`, `leaves_the_ground_of_proven_ones_open`, `the_tools_say_when_the_map_rests`, `that_a_bend_of_the_links_hides` and `test_unchecked.py`.

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from icestake.stake.gnss.beacons import Beacons
 from icestake.stake.gnss.disputes import Disputes
 from icestake.stake.gnss.verdict import SOUND
 from icestake.stake.ports import address
@@ -20,6 +21,7 @@ def closing(folder, monkeypatch, rounds):
         announce(self, *((SOUND, 40.0) if is_wrong else claim))
 
     monkeypatch.setattr(Disputes, "announce", forced)
+    monkeypatch.setattr(Beacons, "are_witnesses_proven", False)  # or the claim would be about other ground
     report = judged(plot.scenario(folder, CLAIMED + rounds), folder / "run")
     usable = report.scores.usable
     assert usable[CLAIMED - 1].mean() > 0.5 and report.promises["budget"].holds

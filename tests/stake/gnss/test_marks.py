@@ -142,7 +142,10 @@ def test_two_receivers_of_eight_on_a_wrong_datum_leave_half_the_survey_open(tmp_
     assert scores.usable[-1].mean() > 0.5
 
 
-def test_regions_hold_the_error_of_one_receiver_of_four_that_a_bend_of_the_links_hides():
+@pytest.mark.parametrize("is_marked", [True, False])
+def test_regions_hold_the_error_of_one_receiver_of_four_that_a_bend_of_the_links_hides(monkeypatch, is_marked):
+    if not is_marked:
+        monkeypatch.setattr(Net, "_mark", lambda *_: None)
     net = bent_traverse(("0,0", "0,2", "7,0", "15,1"), 4.5)
     stake = net.stakes["15,1"]
     listen = stake.listen

@@ -55,14 +55,12 @@ def test_regions_widen_with_the_turn_that_one_receiver_cannot_see(tmp_path, name
     assert scores.covered[-1].all() and scores.usable[-1].mean() < 0.2
 
 
-def test_when_ranges_end_regions_widen_and_tell_the_age_of_the_last(tmp_path, request):
+def test_when_ranges_end_regions_widen_and_tell_the_age_of_the_last(tmp_path):
     report = case(tmp_path, "ranges-end")
     stakes, ages_s = report.run.scenario.stakes, last_ages_s(report)
     assert report.scores.usable[15, ~stakes.gps].any() and not report.scores.usable[-1, ~stakes.gps].any()
     for name, gps in zip(stakes.ids, stakes.gps, strict=True):
         assert ages_s[name] == (pytest.approx(0.0, abs=1200) if gps else pytest.approx(93 * 3600, abs=1200))
-    reason = "four receivers allow for an error that the others cannot see, which on fast ice closes most ground"
-    request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert report.scores.usable[15].mean() > 0.8
 
 
