@@ -4,12 +4,13 @@ import numpy as np
 
 from icestake.stake.gnss.beacons import Beacons
 from icestake.stake.gnss.disputes import Disputes
-from icestake.stake.gnss.verdict import SOUND
+from icestake.stake.gnss.verdict import Verdict
 from icestake.stake.ports import address
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
 
 CLAIMED = 30  # the round
+DISPUTED = Verdict.of(True, False, 40.0, disputed=True)
 
 
 def closing(folder, monkeypatch, rounds):
@@ -18,8 +19,9 @@ def closing(folder, monkeypatch, rounds):
 
     def forced(self, *claim):
         is_wrong = self._own_tag == address("s0") & 0xFFFFFF and self._tick >= CLAIMED
-        announce(self, *((SOUND, 40.0) if is_wrong else claim))
+        announce(self, *([DISPUTED] if is_wrong else claim))
 
+    monkeypatch.setattr("icestake.stake.gnss.disputes.SMALL_SURVEY_M", np.inf)  # so that one claim is enough
     monkeypatch.setattr(Disputes, "announce", forced)
     monkeypatch.setattr(Beacons, "are_witnesses_proven", False)  # or the claim would be about other ground
     report = judged(plot.scenario(folder, CLAIMED + rounds), folder / "run")
