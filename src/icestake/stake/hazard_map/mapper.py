@@ -451,7 +451,10 @@ class Mapper:
             if self._recants:
                 self._recants -= self._sender.send(RECANT, edition, body)
             elif vouches or around.has_voucher(edition) or self._cracks.has_open_link:  # or nobody has a use for it
-                self._sender.send(WORD, edition, body)
+                is_sent = self._sender.send(WORD, edition, body)
+                if vouches and not is_sent and self._sender.is_leased and self._sender.is_calm:
+                    # A survey that has just spoken reserves all its bucket. No word would close this ground for long.
+                    self._sender.send(WORD, edition, self._word, Priority.SURVEY)
         if step == DRAW:
             self._lookout.note_drawing(self._sender.worded == edition)
             origin = around.silent_side(edition, place, now_s)
