@@ -114,7 +114,10 @@ class Reception:
         for peer, body, t_s in self._bodies:
             if peers.get(peer.address) is peer:
                 sections = dict(wire.sections(body))
-                if not self._belief.choice.shares_mesh(peer, sections, now_s, t_s):
+                era, is_shared = self._belief.choice.era, self._belief.choice.shares_mesh(peer, sections, now_s, t_s)
+                if era != self._belief.choice.era:  # what it kept was of the mesh that it has left
+                    self._early = [each for each in self._early if each[1] not in wire.OF_A_MESH]
+                if not is_shared:
                     sections = {kind: each for kind, each in sections.items() if kind not in wire.OF_A_MESH}
                 for kind, section in sections.items():
                     if kind == wire.BELIEF and self._hears_beliefs:
