@@ -69,6 +69,7 @@ class Neck:
         self._offers: dict[Peer, tuple[int, Pose]] = {}  # each with the id of the peer's frame
         self._sent: tuple[int, Pose] | None = None
         self._needed_from = math.inf
+        self._retractions = 4 if model.sheet.radio.collisions else 1  # a peer that missed all would see a neck for good
         # A hop adds less to a width than one step of its code. Stakes round at different points, so the sum is right.
         self._rounding = _WIDTH_STEP ** -(neighbours.address % 256 / 256)
 
@@ -202,7 +203,7 @@ class Neck:
         if pose is None or frame.patch is None:
             if self._sent or is_urgent:
                 self._sent = None
-                self._outbox.post(wire.POSE, None, warning, eager=1 + self._warns)
+                self._outbox.post(wire.POSE, None, warning, eager=max(1 + self._warns, self._retractions))
             return
         if self._sent and self._sent[0] == frame.id and not is_urgent:
             sent, old = self._sent[1], self._neighbours.round >= self._needed_from + OLD_ROUNDS

@@ -238,6 +238,8 @@ class Neighbours:
         return peer, ousted
 
     def _loser_to(self, stranger: Peer, now_s: float, is_fresh: bool) -> Peer | None:
+        if self.backbone.is_listener:
+            return self._listeners_loser_to(stranger, now_s)
         outranks = self.outranks(stranger.address, stranger.has_gps, stranger.spacing)
         if self.rangeability.is_doubted and not stranger.is_proven:
             last = self.peers[self._highest]
@@ -248,8 +250,22 @@ class Neighbours:
             return self._first_absent(now_s) or self.peers[self._highest]
         return None
 
+    def _listeners_loser_to(self, stranger: Peer, now_s: float) -> Peer | None:
+        """A listener keeps whom it heard first, since all would otherwise fill the logs of the same lowest addresses."""
+        is_fit = (stranger.is_proven or not self.rangeability.is_doubted) and not stranger.is_full
+        losers = self._weak_peers() if is_fit else []
+        if not losers and stranger.address in self._strays:
+            losers = [peer for peer in self.peers.values() if peer.link is None]
+        if not losers and self.turns(VACANCY_ROUNDS):  # its own time out of contact costs no peer its link
+            missed = (each for each in self.peers.values() if self.absent(each, now_s))
+            losers = [each for each in missed if not each.link or self.absent(each, self._noted_s)]
+            losers = [each for each in losers if now_s - each.awaited_s > self.absent_s]
+        return max(losers, key=lambda peer: (peer.tries, peer.address), default=None)
+
     def _weak_peers(self) -> list[Peer]:
         """Those that give way to any stake that answers. In a crowd that takes more, or all would choose otherwise."""
+        if self.backbone.is_listener:
+            return [peer for peer in self.peers.values() if peer.is_beyond or (peer.is_full and peer.link is None)]
         return [peer for peer in self.peers.values() if (peer.is_beyond if self.crowded else not peer.is_proven)]
 
     def _oust(self, peer: Peer, now_s: float) -> None:
@@ -263,6 +279,7 @@ class Neighbours:
         again = Peer(peer.address, NO_SLOT, peer.met, header)
         again.heard_s, again.asked, again.tries = peer.heard_s, peer.asked, peer.tries
         again.is_proven, again.is_beyond = peer.is_proven, peer.is_beyond
+        again.is_full = peer.is_full and self.backbone.is_listener
         self._keep_candidate(again)
 
     def _keep_candidate(self, peer: Peer) -> None:
@@ -283,7 +300,8 @@ class Neighbours:
         places: float = len(self._weak_peers()) + sum(self.absent(peer, now_s) for peer in self.peers.values())
         chosen = []
         for each in sorted(unproven, key=_precedence):
-            if places > 0 or self.outranks(each.address, each.has_gps, each.spacing):
+            outranks = not self.backbone.is_listener and self.outranks(each.address, each.has_gps, each.spacing)
+            if places > 0 or outranks:
                 chosen.append(each)
                 places -= self.rangeability.chance(each.tries)
         return chosen

@@ -28,6 +28,7 @@ _RANK_PER_ROUND_WAITED = 0.5
 _RANK_OF_RIDERS, _RIDERS_PER_ROUND_WAITED = 10.0, 0.1  # when bytes are short, late repeats must not hold up news
 _BEACONS_AHEAD = 20.0  # a beacon that queued at each hop would come so late that stakes took themselves to be adrift
 _WELCOME_AHEAD = 8.0
+_RETRACTION_BYTES = 4  # shorter records mostly take others back, and cost next to nothing
 _STARVED_ROUNDS = 20  # news that has waited so long goes before a step of the mesh
 _START_ROUNDS = 15  # until then, range lists and patches matter more
 
@@ -55,7 +56,7 @@ class Outbox:
         self._items: dict[tuple[int, Hashable], Item] = {}
         self.round = 0
         self.era = b""  # names the stake's mesh in every message that has coordinates in it, unless it is the first
-        self._next_due = 0
+        self._next_due = self._repeated = 0
 
     def post(self, kind: int, key: Hashable, body: bytes, eager: int, rank: float = 0.0) -> None:
         """The first `eager` sendings are worth a frame of their own; later ones only ride along."""
@@ -105,6 +106,7 @@ class Outbox:
 
     def repeat_since(self, missed: int) -> None:
         """For a neighbour that has missed everything from that round on."""
+        self._repeated = self.round
         for item in self._items.values():
             if item.sends and item.posted >= missed:
                 item.sends, item.due, item.eager = 1, min(item.due, self.round), 2
@@ -124,13 +126,15 @@ class Outbox:
         return due, any(item.sends < item.eager for item in due)
 
     def around_step(self, items: list[Item]) -> list[Item]:
-        """For a stake that is short of bytes: its belief, and the news that should share that frame. No late repeats.
+        """For a stake that is short of bytes: its belief, and the news that should share that frame. No long repeats.
 
-        It is empty if no belief is due, or an alarm waits. Only beacons and long delayed news go first.
+        Only beacons and long delayed news go first. It is empty if no belief is due, an alarm waits, or a neighbour has
+        lately come back and needs the standing records.
         """
-        news = [item for item in items if item.sends < item.eager]
+        news = [item for item in items if item.sends < item.eager or len(item.body) < _RETRACTION_BYTES]
         step = [item for item in news if item.kind == wire.BELIEF and item.body]
-        if not step or any(_RANK[item.kind] < 0 for item in news):
+        is_owed = _STARVED_ROUNDS < self._repeated > self.round - _STARVED_ROUNDS
+        if not step or is_owed or any(_RANK[item.kind] < 0 for item in news):
             return []
         unsent = (item for item in news if not item.sends and item not in step)
         first = [item for item in unsent if item.kind == wire.BEACONS or self.round - item.due >= _STARVED_ROUNDS]

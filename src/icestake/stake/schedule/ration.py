@@ -53,6 +53,8 @@ class Ration:
         neighbours = self._neighbours
         if self._is_too_early():
             return []
+        for peer in new if neighbours.backbone.is_listener else ():
+            peer.is_full = self._load.fill_with(peer.address) >= 1.0
         new = [peer for peer in new if self.gap_s(peer) < math.inf]
         return self._choose_links(new, now_s) if new and neighbours.listens and not has_gps else new
 
@@ -61,7 +63,10 @@ class Ration:
         neighbours, load = self._neighbours, self._load
         if self._is_too_early() or load.fill >= 1.0:
             return False
-        links = sum(peer.is_proven or (self._collides and not peer.is_beyond) for peer in neighbours.peers.values())
+        peers = neighbours.peers.values()
+        links = sum(peer.is_proven for peer in peers)
+        if self._collides:  # a listener first tries the peers that it has
+            links = sum(bool(peer.link) or not (peer.is_beyond or peer.is_full) for peer in peers)
         return not neighbours.listens or links < max(LEAST_LINKS, MAX_PEERS * load.share(1))
 
     def _is_too_early(self) -> bool:
