@@ -398,8 +398,6 @@ class LocalFrame:
 
     def _ready(self) -> bool:
         """Waits a little for the peers' lists: a patch built without them would only have to be sent again."""
-        if self._neighbours.backbone.is_listener:  # its few links would give a far wider image than its peers' rings
-            return False
         missing = sum(tag not in self._lists for tag in self._listed)
         if self._awaits(missing, self._list_round):
             return False

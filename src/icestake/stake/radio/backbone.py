@@ -16,6 +16,7 @@ FEWEST_PLACES = 14  # ... to these. So the sheet beside a crowd is thinned less 
 COUNTING_ROUNDS = 3  # a stake's last hello is its word that it has a place
 UNHEARD = 0.35  # of the stakes in earshot, after each round of hellos
 LATE = 3  # after those rounds the count goes on growing, so it takes this many times as many to lose a place
+SPARE_ROUNDS = 15  # later, listeners may rest on it
 FEWEST_SPEAKERS = 8  # a listener that hears fewer takes a place ...
 PATIENCE, PATIENCE_EACH = 30, 4  # ... after so many frames of other listeners, and more for each lower address
 TURN_ROUNDS = 6  # a listener makes and offers new readings in one of so many
@@ -40,8 +41,8 @@ class Backbone:
     def is_member(self) -> bool:
         return self.is_crowd and not self.is_listener
 
-    def hear(self, messages: Iterable[Message], own_round: int, has_gps: bool) -> None:
-        """Call it in each wake. A GPS stake always has a place."""
+    def hear(self, messages: Iterable[Message], own_round: int, has_gps: bool, is_spare: bool = False) -> None:
+        """Call it in each wake. A GPS stake always has a place, and one that `is_spare` gives it up while it is new."""
         if not self.is_declared:
             return
         for message in messages:
@@ -50,7 +51,8 @@ class Backbone:
         self.is_counting = is_early and census > CROWD * (1 - UNHEARD ** max(own_round - 1, 1))
         places = max(CROWD**2 / max(census, 1), FEWEST_PLACES) * (1 if is_early else LATE)
         self._is_needed |= has_gps or self._unanswered > PATIENCE + PATIENCE_EACH * self._lower
-        self.is_listener = (self.is_listener or self._lower >= places) and not self._is_needed
+        is_spare &= COUNTING_ROUNDS < own_round <= SPARE_ROUNDS
+        self.is_listener = (self.is_listener or is_spare or self._lower >= places) and not self._is_needed
 
     def join(self) -> None:
         """Takes a place for good, since the backbone has a hole here."""

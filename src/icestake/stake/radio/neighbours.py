@@ -185,7 +185,7 @@ class Neighbours:
     def count(self, messages: Iterable[wire.Message], has_gps: bool) -> list[Peer]:
         """Takes a wake's messages, before any is admitted. Returns the peers that have no place in the backbone."""
         backbone, was_counting = self.backbone, self.backbone.is_counting
-        backbone.hear(messages, self.round, has_gps)
+        backbone.hear(messages, self.round, has_gps, backbone.is_member and self._is_spare)
         self.crowded |= backbone.is_crowd
         self.rankings += was_counting
         if not (backbone.is_counting or backbone.listeners):
@@ -200,6 +200,12 @@ class Neighbours:
         if outside:
             self.rank_peers()
         return outside
+
+    @property
+    def _is_spare(self) -> bool:
+        """Whether it is in reach of so many who come before it that they would not take it as a peer."""
+        are_in_reach = not self.rangeability.is_doubted or all(peer.is_proven for peer in self.peers.values())
+        return len(self.peers) == MAX_PEERS and are_in_reach and not self.outranks(self.address, False, self.spacing)
 
     def _is_outside(self, peer: Peer) -> bool:
         is_unsure = self.backbone.is_counting and not (peer.is_proven or peer.has_gps or peer.address in self._strays)
@@ -251,7 +257,7 @@ class Neighbours:
         return None
 
     def _listeners_loser_to(self, stranger: Peer, now_s: float) -> Peer | None:
-        """A listener keeps whom it heard first, since all would otherwise fill the logs of the same lowest addresses."""
+        """A listener keeps whom it heard first, or all would fill the logs of the same lowest addresses."""
         is_fit = (stranger.is_proven or not self.rangeability.is_doubted) and not stranger.is_full
         losers = self._weak_peers() if is_fit else []
         if not losers and stranger.address in self._strays:

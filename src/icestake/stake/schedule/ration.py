@@ -27,9 +27,12 @@ class Ration:
     def __init__(self, neighbours: Neighbours, ledger: Ledger) -> None:
         self._neighbours, self._load, self._senders = neighbours, ledger.load, ledger.senders
         self._can_be_refused = ledger.means.supply is not Supply.AMPLE
-        self._collides = neighbours.backbone.is_declared
         self._counted, self._counted_round, self._growing = 0, -1, False
         self._turn_round = math.inf
+
+    @property
+    def _collides(self) -> bool:
+        return self._neighbours.backbone.is_declared
 
     def gap_s(self, peer: Peer) -> float:
         """From one routine reading of a link to the next. Infinite if either end is full."""
