@@ -37,7 +37,7 @@ HARDWARE: dict[str, dict[str, object]] = {
 
 def made(name: str, seed: int) -> Survey:
     if name.endswith("crowd"):
-        plain = survey(Layout(STAKES, 6, seed), 90, **HARDWARE[name])
+        plain = survey(Layout(STAKES, 6, seed), 200, **HARDWARE[name])
         x, y = (plain.stakes.xy.mean(axis=0) + 0.18 * (plain.stakes.xy - plain.stakes.xy.mean(axis=0))).T
         return replace(plain, stakes=replace(plain.stakes, x=x, y=y))
     plain = survey(Layout(STAKES, 6, seed, storm=STAKES // 6), ROUNDS, fault=[storm_fault("silence", 70, 30)])

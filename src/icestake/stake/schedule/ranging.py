@@ -36,6 +36,7 @@ LEASED_CHOICE = 3  # of links for that, or the one with the first appointment in
 UNCHECKED_M = 2.0  # it checks a link that the other end keeps once the ice could have moved this far: ranging may fail
 CARRY_ROUNDS = 10  # ranges are carried forward this often
 STIR_SHARE = 0.25  # of the time that makes a peer absent, between checks of all links: they must leave bytes for frames
+FEW_LINKS = 4  # see journal/radio/a-storm-of-answers.md
 TOLERANCE_M, MOST_TOLERANCE_M = 0.1, 0.4  # by which a link may leave its trend; more as the logs fill
 TREND_SIGMAS = 1.5  # ... or by so many of the trend's own deviations, or each false departure would breed the next
 GROWN_SIGMAS = 2.0  # of one result, on top of the most tolerance. See journal/crevasses/a-full-log-hid-gaps.md
@@ -79,7 +80,7 @@ class Ranger:
         self._blurred_m2 = max(noise_m(model), BLURRED * model.link_sigma_m) ** 2
         self._terms: object = None  # that the intervals' `due_s` were worked out on
         self._booted_s = self._result_s = math.inf
-        self._stirred_s = -math.inf
+        self._stirred_s = self._sampled_s = -math.inf  # when it last began to check all its links, and a few
         self.quiet: Mapping[int, Sequence[float]] = {}  # see `FailureDetector.quiet`. An answer spares its questions
         self.is_pulsing = False  # the next wake may be ten rounds away
         self._is_idle = True  # it has no link that it may try
@@ -445,13 +446,24 @@ class Ranger:
             self._noise_m2 += (min((newest - before) ** 2 / 2, 9 * self._noise_m2) - self._noise_m2) / NOISE_RESULTS
         return math.sqrt(max(0.8 * self._noise_m2, self._least_noise_m2))
 
-    def stir(self, now_s: float) -> None:
-        """Has all the links checked soon."""
-        if now_s >= self._stirred_s + STIR_SHARE * self._neighbours.absent_s:
-            self._stirred_s, self._neighbours.review_round = now_s, 0
-            for peer, interval in self._intervals.items():
-                if peer.asked_s < now_s - PROBE_ROUNDS * self._model.round_s:
-                    interval.probe_s, interval.due_s = min(interval.probe_s, now_s), None
+    def stir(self, now_s: float, is_own_doubt: bool = True) -> None:
+        """Has all the links checked soon. Where answers have a cost, a crowd's listener checks only a few for a doubt
+        that others share, such as failed exchanges. Its hubs could not pay for more, so those would fail in turn."""
+        is_few = not is_own_doubt and self._neighbours.listens and self._model.sheet.ranging.answer_bytes
+        if (
+            now_s
+            < max(self._stirred_s, self._sampled_s if is_few else -math.inf) + STIR_SHARE * self._neighbours.absent_s
+        ):
+            return
+        self._neighbours.review_round, stalest = 0, sorted(self._intervals, key=lambda peer: peer.asked_s)
+        if is_few:
+            self._sampled_s, stalest = now_s, stalest[:FEW_LINKS]
+        else:
+            self._stirred_s = now_s
+        for peer in stalest:
+            if peer.asked_s < now_s - PROBE_ROUNDS * self._model.round_s:
+                interval = self._intervals[peer]
+                interval.probe_s, interval.due_s = min(interval.probe_s, now_s), None
 
     def follow_lease(self, is_leased: bool) -> bool:
         """Returns whether its closer watch begins now."""

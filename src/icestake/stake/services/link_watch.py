@@ -52,7 +52,7 @@ class LinkWatch:
         lease.hear_messages(now_s, all_heard)
         if lease.is_check_asked:
             lease.is_check_asked, has_errand = False, True
-            ranger.stir(now_s)
+            ranger.stir(now_s, is_own_doubt=False)
         if lease.is_held(now_s):
             lease.is_unranged = ranger.is_unwatched(now_s, lease.began_s)
         if ranger.follow_lease(lease.wants_ranges(now_s)) or has_errand:
@@ -100,7 +100,7 @@ class LinkWatch:
         silent = filter(None, map(self._neighbours.peers.get, self._detector.to_range()))
         ranger.probe([*unranged.to_probe, *silent], now_s)
         if unranged.doubts_own_links:
-            ranger.stir(now_s)
+            ranger.stir(now_s, is_own_doubt=False)
         mapper.lease.asks_check |= unranged.doubts_neighbours_links
         for peer, _ in ranger.results if ranger.is_pulsing or self._planner.is_on_battery else ():
             self._detector.note_answer(peer.address, now_s)
