@@ -8,7 +8,6 @@ from icestake.stake.bootstrap.anchors import CHECK_ROUNDS, RESECT_ROUNDS
 from icestake.stake.bootstrap.baselines import HOST_ROUNDS
 from icestake.stake.core import particles
 from icestake.stake.gnss.beacons import VARIANCE
-from icestake.stake.gnss.fault_state import FIRMING_ROUNDS
 from icestake.stake.ports import DataSheet, Fix, RadioSheet
 from tests.stake.net import CORNERS, ROUND_S, Net, grid
 
@@ -69,7 +68,7 @@ def test_doubt_about_a_gps_stakes_links_does_not_widen_its_own_region(tie_m):
     net = Net(grid())
     anchors = net.stakes["0,0"].anchors
     anchors.station._tie_m = lambda patch_m2: tie_m
-    net.run(4 + FIRMING_ROUNDS)
+    assert any(net.run(1).stakes["0,0"].anchors.station.verdict.checked for _ in range(CHECK_ROUNDS))
     assert anchors.images[0].major_m > 10.0 and net.is_open("0,0")
 
 
@@ -87,8 +86,9 @@ def test_a_third_gps_stake_gives_no_baseline_while_its_first_patches_may_be_fold
 
 def test_a_gps_stake_adds_no_more_doubt_to_its_fix_than_a_patch_could_hold():
     """A looser one is an outpost. Its baselines carry that doubt, and would count it twice."""
-    net = Net(grid()).run(5)
+    net = Net(grid())
     anchors = net.stakes[CORNERS[0]].anchors
+    assert any(net.run(1) and anchors.station.verdict.checked for _ in range(CHECK_ROUNDS))
     beacons, place = anchors.beacons, net.places[CORNERS[0]]
     for loose_m2, least_m2, most_m2 in (9.0, 8.0, 11.0), (900.0, 20.0, 30.0):
         anchors.station.tie_m2, now_s = loose_m2, (net.rounds + loose_m2) * ROUND_S

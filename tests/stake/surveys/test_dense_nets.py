@@ -1,12 +1,16 @@
 """A tight net of stakes must not fill every place among the peers of the stakes around it."""
 
 import cmath
+from dataclasses import replace
 
 import pytest
 
 from icestake.stake.ports import address
 from icestake.stake.radio.spacing import CLEAR, HEMMED, PACKED, UNTOLD, Near, spacing_of
+from icestake.world.builtin import Layout, survey
+from icestake.world.scenario import load_scenario
 from tests.stake.net import Net, grid
+from tests.stake.surveys.test_stake_in_the_sim import judged
 
 GRID = grid(4, 50.0)
 # Its addresses are all below the grid's, as those of a few in any large net are.
@@ -75,3 +79,12 @@ def test_a_survey_with_a_tight_net_is_back_within_25_rounds(open_by):
 )
 def test_a_stake_claims_to_stand_clear_only_if_enough_ranges_show_it(links, peers, crowded, spacing):
     assert spacing_of([Near(*link) for link in links], peers, crowded) == spacing
+
+
+def test_gps_stakes_that_have_all_their_baselines_see_no_neck_in_a_crowd(tmp_path):
+    plain = survey(Layout(100, 6, 2), 60)
+    middle = plain.stakes.xy.mean(axis=0)
+    x, y = (middle + 0.18 * (plain.stakes.xy - middle)).T
+    path = replace(plain, stakes=replace(plain.stakes, x=x, y=y)).write(tmp_path)
+    report = judged(load_scenario(path), tmp_path / "run")
+    assert report.holds and report.scores.usable[-1].mean() > 0.9

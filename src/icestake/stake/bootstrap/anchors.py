@@ -172,7 +172,8 @@ class Anchors:
             log_odds *= FLAT_TRUST if self.frame.band_m else 1.0
         if self.count > 1:
             self._first_resected = min(self._first_resected, self._resected)
-        is_needed = has_gps or len(hands_left(log_odds)) > 1  # but in a moved group an old pose would go on circling
+        is_parted = has_gps and self.count < len(self.beacons.held)  # no baseline crosses a neck
+        is_needed = is_parted or len(hands_left(log_odds)) > 1  # but in a moved group an old pose would go on circling
         self.neck.update(now_s, is_needed and not self.frame.is_wary, self.speed_m_per_s)
         posed = self.neck.images(now_s, self.speed_m_per_s)
         self.behind_neck, self._fits_pose = bool(posed) and not has_gps, bool(posed) and has_gps and self.count > 0
