@@ -15,6 +15,8 @@ The old rule asked which of the *present* links had no older reading. That canno
 - It takes two such links, and a fifth of all. In a crowd some links are new after any restart.
 - A stake that is not blind after that day forgets the wipe.
 
+A wipe that also reset the clock looked like a survey's first boot, and so was exempt; the gap was clear at once. A stake that takes another time while it has no readings now dates its wipe from then.
+
 | other way out | why not |
 | --- | --- |
 | Bystanders give overheard readings back | Not built. It would reopen wipes of up to about three stakes across, and needs a new kind of repair. |
@@ -27,4 +29,4 @@ And a real stake without `head_start` is never told of its planting, so its firs
 
 **Not covered.** A blind stake that is wiped again alone is refilled with readings from after the first wipe, and takes them for its whole history. Its neighbours stay blind, so the ground opens only if each of them is wiped in turn.
 
-**Test:** `test_such_a_gap_is_not_shown_as_clear_a_day_later_and_refilled_stakes_vouch_again`.
+**Tests:** `test_a_gap_that_opens_while_its_banks_have_lost_their_disks_is_not_shown_as_clear` and `test_such_a_gap_is_not_shown_as_clear_a_day_later_and_refilled_stakes_vouch_again`.

@@ -23,6 +23,9 @@ A stake waits three rounds, so that readings share a frame, and up to 45 while i
 
 Seeds 1 and 2 were run with a wait of 15 rounds, and 4 to 6 were fresh. On those three, bytes rose by 2 to 5%, rows on disks by about half, and the open share did not change. CPU was not measured on a quiet machine.
 
+With collisions, one more seed lost 0 in place of 5, at an open share of 0.888 against 0.891. At 1,800 bytes an hour it lost 0 in place of 2, but the open share fell from 0.336 to 0.223.
+So a stake that seeks its place now waits until it could have sent 6,000 bytes. That run then opens 0.324, and loses its 2 again.
+
 **What failed first.** Thin ends said each reading as often as a lost stake's spares, up to ten times, and each end stored the other's telling. Eight of the ledger's tests failed, mostly on bytes, commits and memory.
 They pass unchanged now that an end ignores its own link's readings, says them three times at most, and lets its offers go first.
 

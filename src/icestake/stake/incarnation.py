@@ -97,6 +97,8 @@ class Incarnation:
         self._relay = Relay(urgent, framer.whole_body, is_heard=not (self._is_on_battery or model.replayed))
         restarted_s = now_s if now_s >= FIRST_BOOT_ROUNDS * model.round_s else None
         new_until_s = new_disk_until_s(disk, blank_s := restarted_s if ledger.evidence_s is None else None)
+        if clock.timer_s and not (move or ledger.recall(1)):  # it booted without readings, and at another time
+            blank_s = now_s
         wipe = None if config.just_planted else blank_s, not config.head_start
         past = new_until_s, self._failure_detector.unheard, move is not None, *wipe
         self._mapper = Mapper(neighbours, alarms, budget, disk, model, seed, "map" not in without, *past)

@@ -58,10 +58,12 @@ def test_a_running_handheld_keeps_a_gap_whose_banks_are_wiped_before_they_have_p
     assert not any(clear.intersection(LINE).length for clear in glacier.clear(1.75))
 
 
-def test_a_gap_that_opens_while_its_banks_have_lost_their_disks_is_not_shown_as_clear(tmp_path):
+@pytest.mark.parametrize("step_h", [0, -1.5])
+def test_a_gap_that_opens_while_its_banks_have_lost_their_disks_is_not_shown_as_clear(tmp_path, step_h):
     """No stake ever has two ranges of a link across it."""
     wipe = crash(1.5, "empty", {"all": True}) | {"duration_s": 300}
-    glacier = Glacier(tmp_path, 3.2, [wipe, move([3, 0], hour=1.52)], columns=6)
+    reset = {"kind": "clock", "start_s": 1.55 * HOUR_S, "step_s": step_h * HOUR_S, "select": {"all": True}}
+    glacier = Glacier(tmp_path, 3.2, [wipe, move([3, 0], hour=1.52), *[reset] * bool(step_h)], columns=6)
     assert glacier.clear(1, 1.5)[-1].intersection(LINE).length
     assert not any(clear.intersection(LINE).length for clear in glacier.clear(2))
 

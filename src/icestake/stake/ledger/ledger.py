@@ -57,7 +57,7 @@ class Ledger:
         self.copies = Copies(own_address, self.senders, self.load, means, round_s, now_s)
         self.admission = Admission(self.load, self.senders, means, round_s)
         self.overhearer = Overhearer(own_address)
-        self._retelling = Retelling(own_address, round_s, now_s)
+        self._retelling = Retelling(own_address, round_s, means.round_bytes, now_s)
         self._roll_call = RollCall(self.senders, round_s, means.is_slow, means.is_cramped)
         self._rota = Rota(own_address, self.senders, round_s, now_s)
         self._own, self._tag = own_address, wire.tag(own_address)
