@@ -167,7 +167,7 @@ class Incarnation:
         self._alarms.set(self._address, "clock", clock.is_clock_wrong)
         if self._reception.meet(now_s, messages):
             sprint.welcome()
-        self._outbox.is_sprinting, self._outbox.is_welcoming = sprint.is_on, sprint.is_welcoming
+        self._outbox.is_sprinting, self._outbox.is_welcoming = sprint.is_quick(clock.timer_s), sprint.is_welcoming
         if now_s >= ledger.idle_until_s:
             self._sync()
         if not self._model.replayed:

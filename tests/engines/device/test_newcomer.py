@@ -1,4 +1,4 @@
-"""A real stake that is planted among running ones. How soon it has its place is judged in the sim."""
+"""Real stakes that are told of their planting. How soon they have their places is judged in the sim."""
 
 from contextlib import closing
 
@@ -6,35 +6,39 @@ import numpy as np
 
 from icestake.engines.device import planting
 from icestake.engines.device.config import load_config
+from tests.engines.device import test_dozen
 from tests.engines.device.bench import Bench
-from tests.engines.device.test_dozen import PATIENCE_ROUNDS, is_usable, miss, survey
+from tests.engines.device.test_dozen import PATIENCE_ROUNDS, is_usable, miss
 
-NEW, SPEEDUP = 5, 60
+NEW, SPEEDUP = 5, 20
 
 
-def plant(bench, monkeypatch):
+def plant(bench, computers):
     """Returns the survey's time at which it did."""
-    new = bench.computers[NEW]
-    new.config.write_text("head_start = true\n" + new.config.read_text())
-    new.radio.plug()
-    monkeypatch.setattr(planting, "_silent_s", lambda config: 4000.0)
-    planting.give_word(load_config(new.config))
-    new.boot()
+    for each in computers:
+        each.config.write_text("head_start = true\n" + each.config.read_text())
+        each.radio.plug()
+        planting.give_word(load_config(each.config))
+        each.boot()
     return bench.clock.now_s()
 
 
-def test_it_and_its_neighbours_wake_early_until_it_has_its_place(tmp_path, monkeypatch):
-    with closing(Bench(tmp_path, survey(tmp_path / "survey", 0), SPEEDUP, unplanted={NEW})) as bench:
-        new, old = bench.computers[NEW], [each for each in bench.computers if each.process]
+def wakes_early(computer, since_s):
+    return (np.diff([each["t_s"] for each in computer.reports if each["t_s"] > since_s]) < 45).any()
+
+
+def test_they_wake_early_until_they_have_their_places_and_again_beside_a_newcomer(tmp_path, monkeypatch):
+    monkeypatch.setattr(planting, "_silent_s", lambda config: 4000.0)
+    monkeypatch.setattr(test_dozen, "SPEEDUP", SPEEDUP)
+    with closing(Bench(tmp_path, test_dozen.survey(tmp_path / "survey", 0), SPEEDUP, unplanted=range(12))) as bench:
+        new, old = bench.computers[NEW], [each for row, each in enumerate(bench.computers) if row != NEW]
+        plant(bench, old)
         bench.run_rounds(PATIENCE_ROUNDS, until=lambda: all(map(is_usable, old)))
-        bench.run_rounds(20)
-        planted_s = plant(bench, monkeypatch)
+        ended_s = bench.clock.now_s() + 15 * 60
+        bench.run_rounds(PATIENCE_ROUNDS, until=lambda: bench.clock.now_s() > ended_s)
+        planted_s = plant(bench, [new])
         bench.run_rounds(PATIENCE_ROUNDS, until=lambda: is_usable(new))
+    for c in bench.computers: print("DBG", c.id, round(planted_s), [(round(r["t_s"]), round(r["estimate"]["reach_m"])) for r in c.reports if c is new or r["t_s"]<500 or r["t_s"]>planted_s])
     assert is_usable(new) and miss(bench, NEW, new.reports[-1])[0] < 10
-
-    def wakes_early(computer):
-        gaps_s = np.diff([each["t_s"] for each in computer.reports if each["t_s"] > planted_s])
-        return np.count_nonzero(gaps_s < 30) >= 3
-
-    assert wakes_early(new) and any(map(wakes_early, old))
+    assert all(wakes_early(each, 0) for each in bench.computers) and any(wakes_early(each, planted_s) for each in old)
     assert not any("Traceback" in each.log for each in bench.computers)

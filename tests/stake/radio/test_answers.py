@@ -68,4 +68,6 @@ def test_check_takes_no_answer_for_a_question_of_the_same_size(tmp_path, monkeyp
     run_sim(scenario, tmp_path / "run", workers=1)
     assert Record(tmp_path / "run").table("traffic")["bytes"].to_pylist().count(8) > asked.sum() > 0
     run = open_run([tmp_path / "run"])
-    assert exchanges_begun(run, read_traffic(run)).tolist() == asked.tolist()
+    rows = Record(tmp_path / "run").table("estimates").to_pylist()
+    wakes = np.array([list(run.ids).index(row["stake"]) + 1j * row["t_s"] for row in rows])
+    assert exchanges_begun(run, read_traffic(run), wakes).tolist() == asked.tolist()

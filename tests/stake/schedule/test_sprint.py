@@ -89,6 +89,13 @@ def test_no_hour_passes_the_budget_whenever_a_greedy_sprinter_loses_its_disk(rou
     assert 8000 < worst_hour(times_s, counts) <= radio.budget_bytes_per_hour
 
 
+def test_a_later_life_has_no_head_start_though_its_answers_leave_too_little_for_a_sprint():
+    whole, left = RadioSheet(budget_bytes_per_hour=6200), RadioSheet(budget_bytes_per_hour=5700)
+    assert can_sprint(whole, ROUND_S) and not can_sprint(left, ROUND_S)
+    bucket = Bucket(left, ROUND_S, from_s := given_s(whole, ROUND_S))
+    assert 0 < bucket.refill(from_s + ROUND_S) < bucket.bytes_per_s * ROUND_S
+
+
 def test_receivers_without_marks_open_nothing_until_word_of_all_could_have_come(tmp_path):
     scenario = Plot(7, 7, np.ones_like, receivers=6).scenario(tmp_path, 26, gps={"mark_sigma_m": 1000})
     usable = judged(scenario, tmp_path).series["usable_share"]

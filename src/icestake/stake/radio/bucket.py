@@ -59,7 +59,8 @@ class Bucket:
     def __init__(self, radio: RadioSheet, round_s: float, now_s: float) -> None:
         """A life that begins after zero never holds the lead, since its time may be behind the true one."""
         self.depth, self.bytes_per_s = _flat_refill(radio, round_s)
-        self._given_s = given_s(radio, round_s)
+        # A later life repays at once. Its time was set by the whole budget, of which answers may have taken a part.
+        self._given_s = min(given_s(radio, round_s), now_s if now_s >= FILLED_S else math.inf)
         self._peak = _repaid_bytes_per_s(radio, round_s) * (WINDOW_S - self._given_s)
         self._level, self._most = 0.0, self.depth if now_s > 0 else math.inf
         self._refilled, self._refilled_s = self._refill_by(now_s), max(now_s, 0.0)

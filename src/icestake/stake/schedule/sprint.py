@@ -23,6 +23,7 @@ class Sprint:
         self._is_own = is_able and is_heard and config.just_planted and config.head_start
         self._may_welcome, self._round_s = is_able and not has_windows, config.round_s
         self._done_wakes = self._welcome_wakes = 0
+        self._slept_s = 0.0  # by the timer
 
     @property
     def is_on(self) -> bool:
@@ -31,6 +32,10 @@ class Sprint:
     @property
     def is_welcoming(self) -> bool:
         return self._welcome_wakes > 0
+
+    def is_quick(self, timer_s: float) -> bool:
+        """Whether this wake is a sprint's. One that a slow computer has put off for half a round is an ordinary one."""
+        return self.is_welcoming or (self._is_own and timer_s < self._slept_s + 0.5 * self._round_s)
 
     def welcome(self) -> None:
         """A stake has just been planted beside this one."""
@@ -44,5 +49,5 @@ class Sprint:
     def sleep(self, timer_s: float) -> Sleep | None:
         """Until the next quick wake, if there is one."""
         self._is_own &= self._done_wakes < DONE_WAKES and timer_s < MOST_ROUNDS * self._round_s
-        self._welcome_wakes -= self.is_welcoming
+        self._welcome_wakes, self._slept_s = self._welcome_wakes - self.is_welcoming, timer_s
         return Sleep(timer_s + NOTICE_ROUNDS * self._round_s) if self.is_on else None
