@@ -3,6 +3,8 @@
 from contextlib import closing
 
 import numpy as np
+import pyproj
+import tomli_w
 
 from icestake.engines.device import planting
 from icestake.engines.device.config import load_config
@@ -13,10 +15,19 @@ from tests.engines.device.test_dozen import PATIENCE_ROUNDS, is_usable, miss
 NEW, SPEEDUP = 5, 20
 
 
+def mark(bench, computer):
+    scenario = bench.scenario
+    to_degrees = pyproj.Transformer.from_crs(scenario.crs, 4326, always_xy=True).transform
+    longitude, latitude = to_degrees(*scenario.ice.xy[scenario.stakes.index[computer.id]])
+    return tomli_w.dumps({"mark": {"latitude": latitude, "longitude": longitude, "time": scenario.start}})
+
+
 def plant(bench, computers):
     """Returns the survey's time at which it did."""
     for each in computers:
-        each.config.write_text("head_start = true\n" + each.config.read_text())
+        each.config.write_text(
+            "head_start = true\n" + each.config.read_text() + (mark(bench, each) if each.gps else "")
+        )
         each.radio.plug()
         planting.give_word(load_config(each.config))
         each.boot()
@@ -38,7 +49,6 @@ def test_they_wake_early_until_they_have_their_places_and_again_beside_a_newcome
         bench.run_rounds(PATIENCE_ROUNDS, until=lambda: bench.clock.now_s() > ended_s)
         planted_s = plant(bench, [new])
         bench.run_rounds(PATIENCE_ROUNDS, until=lambda: is_usable(new))
-    for c in bench.computers: print("DBG", c.id, round(planted_s), [(round(r["t_s"]), round(r["estimate"]["reach_m"])) for r in c.reports if c is new or r["t_s"]<500 or r["t_s"]>planted_s])
     assert is_usable(new) and miss(bench, NEW, new.reports[-1])[0] < 10
     assert all(wakes_early(each, 0) for each in bench.computers) and any(wakes_early(each, planted_s) for each in old)
     assert not any("Traceback" in each.log for each in bench.computers)

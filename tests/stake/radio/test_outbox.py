@@ -114,3 +114,17 @@ def test_on_a_strained_radio_a_new_beacon_waits_one_round_at_most_behind_older_r
     outbox.post(wire.BEACONS, b"tag", b"beacon", eager=1)
     outbox.round = 49
     assert [item.kind for item in outbox.waiting()[0]] == [wire.BEACONS, wire.PATCH]
+
+
+def test_a_beacon_is_starved_only_if_it_waits_at_a_stake_that_has_long_sent_none():
+    outbox = Outbox()
+    outbox.round = 20
+    outbox.post(wire.BEACONS, "near", b"a", eager=1)
+    outbox.post(wire.BEACONS, "far", b"b", eager=1, rank=0.5)
+    assert outbox.starved_beacon() is None
+    outbox.round += 1
+    assert outbox.starved_beacon().body == b"a"
+    outbox.take([outbox.starved_beacon()], 100)
+    assert outbox.starved_beacon() is None
+    outbox.round += 15
+    assert outbox.starved_beacon().body == b"b"

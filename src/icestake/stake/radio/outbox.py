@@ -30,6 +30,7 @@ _BEACONS_AHEAD = 20.0  # a beacon that queued at each hop would come so late tha
 _WELCOME_AHEAD = 8.0
 _RETRACTION_BYTES = 4  # shorter records mostly take others back, and cost next to nothing
 _STARVED_ROUNDS = 20  # news that has waited so long goes before a step of the mesh
+_NO_BEACON_ROUNDS = 15  # after so long without sending one, a waiting beacon goes ahead of readings too
 _START_ROUNDS = 15  # until then, range lists and patches matter more
 
 
@@ -57,6 +58,7 @@ class Outbox:
         self.round = 0
         self.era = b""  # names the stake's mesh in every message that has coordinates in it, unless it is the first
         self._next_due = self._repeated = 0
+        self._beacon_round = 0  # when one was last sent
 
     def post(self, kind: int, key: Hashable, body: bytes, eager: int, rank: float = 0.0) -> None:
         """The first `eager` sendings are worth a frame of their own; later ones only ride along."""
@@ -157,6 +159,13 @@ class Outbox:
         name_bytes = len(self.era) + wire.SECTION_BYTES if is_named else 0
         return len(item.body) + (0 if item.kind in taken else wire.SECTION_BYTES) + name_bytes
 
+    def starved_beacon(self) -> Item | None:
+        """One that has waited, at a stake that has long sent none. Its peers would soon take themselves to be adrift."""
+        if self._is_strained or self.round < self._beacon_round + _NO_BEACON_ROUNDS:
+            return None
+        news = (item for item in self._items.values() if item.kind == wire.BEACONS and item.eager and not item.sends)
+        return min((item for item in news if item.due < self.round), key=lambda item: item.rank, default=None)
+
     def within(self, items: list[Item], room: int) -> list[Item]:
         """As many from the front as fit, and any belief, without which a newcomer's links would be of no use."""
         totals = accumulate(map(self.size, items))
@@ -177,6 +186,7 @@ class Outbox:
                 bodies[wire.ERA] = self.era
             item.due = self.round + REPEAT_GAPS[min(item.sends, len(REPEAT_GAPS) - 1)]
             item.sends += 1
+            self._beacon_round = self.round if item.kind == wire.BEACONS else self._beacon_round
         return b"".join([wire.section(kind, bodies[kind]) for kind in sorted(bodies)]), left
 
     def was_sent(self, kind: int, key: Hashable) -> bool:

@@ -47,7 +47,7 @@ class Speaker:
     def kept_bytes(self, now_s: float) -> int:
         """What ranging must leave, or a stake that has just booted could stay unknown to its neighbours for rounds."""
         if self._messages and not self._ledger.announcing:
-            return 0
+            return self._framer.cost(self._outbox.size(item)) if (item := self._outbox.starved_beacon()) else 0
         return self._framer.cost(max(self._ledger.least_room(now_s), LEAST_ROOM) + wire.SECTION_BYTES)
 
     def demand(self, is_settled: bool) -> None:
@@ -109,6 +109,11 @@ class Speaker:
         awaits_turn = is_listener and outbox.round < self._spoke + TURN_ROUNDS and ledger.only_offers
         if not pressing and (now_s < ledger.idle_until_s or awaits_turn):
             return payloads
+        if (item := outbox.starved_beacon()) in items and (room := framer.room(self._budget.available)) >= outbox.size(
+            item
+        ):
+            items.remove(item)  # a hub's readings and answers can take all its bytes, for an hour
+            payloads += self._send(outbox.take([item], room)[0])
         if framer.calm and any(item.kind == wire.BASELINES and item.eager > item.sends + 1 for item in items):
             framer.calm = False  # a baseline that is new or has lost its source must not wait a beat at every hop
         if framer.calm and any(item.is_urgent and not item.sends for item in items):
