@@ -160,7 +160,7 @@ class Outbox:
         return len(item.body) + (0 if item.kind in taken else wire.SECTION_BYTES) + name_bytes
 
     def starved_beacon(self) -> Item | None:
-        """One that has waited, at a stake that has long sent none. Its peers would soon take themselves to be adrift."""
+        """One that has waited, at a stake that has long sent none. Its peers would soon think themselves adrift."""
         if self._is_strained or self.round < self._beacon_round + _NO_BEACON_ROUNDS:
             return None
         news = (item for item in self._items.values() if item.kind == wire.BEACONS and item.eager and not item.sends)
