@@ -21,7 +21,7 @@ from icestake.stake.schedule.turns import FEWEST_TURNS, PARTS, part_of, turns_in
 from icestake.stake.schedule.windows import ALONE_ROUNDS, OPEN_ROUNDS, PULSED_ROUNDS, Windows, common_window_s
 
 YOUNG_WAKES, TELLING_WAKES = 4, 8  # on mains, it tells its time at first, and then in one of so many that it sends in
-FIRST_ROUNDS, BACKBONE_ROUNDS = 12, 30  # after a boot, it answers throughout: a crowd could not share appointments
+FIRST_ROUNDS, BACKBONE_ROUNDS = 12, 75  # after a boot, it answers throughout: a crowd could not share appointments
 PROMISED_ROUNDS = 3  # its word of that holds for so long
 TELLINGS, RETELL_ROUNDS = 2, 3  # of news for radios that sleep: so often at once, and then once in so many rounds
 VISITS = 3  # to the window of neighbours that keep another time
