@@ -22,6 +22,11 @@ def test_each_stake_has_a_track_and_a_velocity_whose_interval_holds(glacier, tmp
     assert len(lines[0].coords) == 40 and tracks[-1]["t_s"] == 5 * DAY_S
 
 
+def test_tracks_do_not_take_the_place_of_an_export_s_crevasses(glacier, tmp_path):
+    icestake("export", glacier.run, "--out", tmp_path / "all.gpkg", "--at", "1d")
+    assert "would replace" in icestake("export", glacier.run, "--tracks", "--out", tmp_path / "all.gpkg", status=2)
+
+
 def test_the_other_formats_hold_the_tracks_too(glacier, tmp_path):
     for name in ("t.csv", "t.gpx", "t.geojson"):
         icestake("export", glacier.run, "--tracks", "--out", tmp_path / name, "--at", "2d")

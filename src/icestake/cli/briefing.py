@@ -79,7 +79,7 @@ def command(
         written = write_briefing(out, now.moment, now.ground, found, trip, now.t_s + for_s, refusal)
     describe(now.moment, now.ground)
     click.echo(f"\n{describe_changes(found, survey.start)}\n")
-    for line in trip_lines(trip, now.moment, now.t_s + for_s) if trip else filter(None, [refusal]):
+    for line in trip_lines(trip, now.moment, now.ground, now.t_s + for_s) if trip else filter(None, [refusal]):
         click.echo(line)
     click.echo(f"Wrote {', '.join(map(str, written))}.")
     if refusal or (trip and stops and trip.left_out):

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 import click
 
 from icestake.cli._field import OUT_FILE, at_option, describe, progress, runs_argument
+from icestake.errors import UserError
 
 if TYPE_CHECKING:
     from icestake.field.survey import Survey
@@ -67,9 +68,12 @@ def command(runs: tuple[Path, ...], out: Path, tracks: bool, at: str | None) -> 
 
 def _export_tracks(survey: "Survey", out: Path, suffix: str, end_s: float) -> None:
     from icestake.field.export import track_layers
+    from icestake.field.gis.earlier import layers_in
     from icestake.field.gis.formats import write_layers
     from icestake.field.tracks import read_tracks
 
+    if suffix == ".gpkg" and "crevasses" in layers_in(out):
+        raise UserError(f"{out} holds crevasses and zones, which the tracks would replace; choose another --out")
     with progress(survey, 2) as step:
         step("reading estimates")
         positions, tracks = track_layers(read_tracks(survey, end_s), survey)

@@ -16,13 +16,12 @@ from icestake.cli._field import (
     at_option,
     describe,
     describe_saved,
-    printable,
     progress,
     runs_argument,
     saved_map,
 )
 from icestake.errors import UserError
-from icestake.times import survey_s, time_text
+from icestake.times import survey_s
 
 if TYPE_CHECKING:
     from shapely import LineString
@@ -155,29 +154,12 @@ def command(
 def _remarks(now: "Snapshot", way: "LineString", stops: Sequence[object]) -> Iterator[str]:
     from shapely import Point
 
-    moment, ground = now.moment, now.ground
+    from icestake.field.briefing import way_remarks
+
     for name in dict.fromkeys(each for each in stops if isinstance(each, str)):
         if (short_m := way.distance(Point(now.place(name)))) >= 1:
             yield f"The way stops {short_m:.0f} m short of stake {name!r}, whose own ground does not stay clear."
-    if math.isfinite(age_s := moment.readings_age_s(way)):
-        yield f"Readings along the way are up to {_age_text(age_s)} old. A gap that has opened since may not show."
-    else:
-        yield "No range has been read along part of the way, so no gap would show there."
-    if weak := moment.weak_joint_text(way):
-        yield weak
-    if silent := moment.silent_near(way):
-        yield (
-            f"The way passes {len(silent):,} silent stakes, unheard for up to {_age_text(silent.age_s.max())}, "
-            "which would not report a new crevasse."
-        )
-    for each in ground.inspected:
-        if each.area.intersects(way):
-            ago, note = _age_text(ground.t_s - each.t_s), printable(each.note)
-            yield f"The way crosses ground that a crew found sound {ago} ago: {note}"
-
-
-def _age_text(age_s: float) -> str:
-    return time_text(math.ceil(age_s / 60) * 60)
+    yield from way_remarks(now.moment, now.ground, way)
 
 
 def _saved_remarks(saved: "HandheldMap", way: "LineString", t_s: float) -> list[str]:

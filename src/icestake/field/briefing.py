@@ -1,5 +1,6 @@
 """What has changed between two times: crevasses, clear ground, and the stakes that a crew should visit."""
 
+import math
 from collections.abc import Iterator
 from datetime import datetime
 from typing import Any
@@ -90,6 +91,29 @@ def staleness(moment: Moment) -> Iterator[str]:
         yield "STOPPED before its end: nothing runs in this folder, so it gets no news."
     if moment.t_s > survey.latest_s:
         yield f"The record ends at {survey.when(survey.latest_s)}; every stake is carried forward and widened."
+
+
+def way_remarks(moment: Moment, ground: Ground, way: shapely.LineString) -> Iterator[str]:
+    """What a team should know of a way that is clear."""
+    if math.isfinite(age_s := moment.readings_age_s(way)):
+        yield f"Readings along the way are up to {_age_text(age_s)} old. A gap that has opened since may not show."
+    else:
+        yield "No range has been read along part of the way, so no gap would show there."
+    if weak := moment.weak_joint_text(way):
+        yield weak
+    if silent := moment.silent_near(way):
+        yield (
+            f"The way passes {len(silent):,} silent stakes, unheard for up to {_age_text(silent.age_s.max())}, "
+            "which would not report a new crevasse."
+        )
+    for each in ground.inspected:
+        if each.area.intersects(way):
+            ago, note = _age_text(ground.t_s - each.t_s), " ".join(each.note.split())
+            yield f"The way crosses ground that a crew found sound {ago} ago: {note}"
+
+
+def _age_text(age_s: float) -> str:
+    return time_text(math.ceil(age_s / 60) * 60)
 
 
 def _inspections(then: Moment, now: Moment, ground: Ground) -> list[Data]:
@@ -352,12 +376,12 @@ def _visit_lines(visits: list[Data], most: int) -> Iterator[str]:
         if own := [visit for visit in visits if visit["cause"] == cause]:
             stakes, new = sum(len(visit["stakes"]) for visit in own), sum(visit["new"] for visit in own)
             yield f"{words}: {stakes:,} ({new:,} new)"
-            yield from _first(list(map(_visit_text, own)), most, "  ")
+            yield from _first([_visit_text(each, most) for each in own], most, "  ")
 
 
-def _visit_text(visit: Data) -> str:
+def _visit_text(visit: Data, most: int) -> str:
     names = visit["stakes"]
-    text = ", ".join(map(repr, names[:_NAMED])) + f" and {len(names) - _NAMED:,} more" * (len(names) > _NAMED)
+    text = ", ".join(map(repr, names[:most])) + f" and {len(names) - most:,} more" * (len(names) > most)
     if not (at := visit["at"]):
         return f"{text}: never placed"
     text += f" at {place_text(at)}"

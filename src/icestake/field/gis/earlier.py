@@ -2,7 +2,7 @@
 
 import sqlite3
 from collections.abc import Iterable, Mapping, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 import pyogrio
@@ -38,6 +38,13 @@ def refuse_others_work(path: Path, layers: Mapping[str, Sequence[str]]) -> None:
         raise UserError(f"{path} was not written by icestake, and would be lost; remove it, or choose another --out")
     elif suffix == ".geojson" and (added := ", ".join(map(repr, _other_columns(path, head, layers)))):
         raise UserError(f"{path} has columns that icestake did not write ({added}); choose another --out")
+
+
+def layers_in(path: Path) -> list[str]:
+    """Nothing unless it can be read."""
+    with suppress(pyogrio.errors.DataSourceError):
+        return [name for name, _ in pyogrio.list_layers(path)]
+    return []
 
 
 def _other_columns(path: Path, head: str, layers: Mapping[str, Sequence[str]]) -> list[str]:

@@ -9,7 +9,7 @@ import pyarrow as pa
 import shapely
 
 from icestake.errors import UserError
-from icestake.field.briefing import CAUSES, Data, briefing_sections, place_of, place_text, staleness
+from icestake.field.briefing import CAUSES, Data, briefing_sections, place_of, place_text, staleness, way_remarks
 from icestake.field.export import route_layer, stop_layer
 from icestake.field.gis.earlier import refuse_others_work
 from icestake.field.gis.formats import Layer, write_layers
@@ -56,14 +56,14 @@ def write_briefing(
     return paths
 
 
-def trip_lines(trip: Trip, moment: Moment, until_s: float) -> Iterator[str]:
+def trip_lines(trip: Trip, moment: Moment, ground: Ground, until_s: float) -> Iterator[str]:
     if trip.way:
         length_km, count = trip.way.length / moment.survey.map_scale / 1000, len(trip.stops)
         yield (
             f"Trip: {length_km:,.2f} km with {count} stop{'s' * (count != 1)}. "
             f"By all that is known now, it stays clear until {moment.survey.when(until_s)}."
         )
-        yield moment.caution(moment.listed)
+        yield from (moment.caution(moment.listed), *way_remarks(moment, ground, trip.way))
     elif not trip.left_out:
         yield "There is no trip, since no stake needs a visit."
     if trip.left_out:
@@ -81,7 +81,7 @@ def _parts(
     visits = sections.pop("to visit")
     for name, lines in ({"hazards": ["none is recorded"]} | {k: v for k, v in sections.items() if v}).items():
         yield from (tag("h2", name.capitalize()), bullets(lines))
-    lines = list(trip_lines(trip, moment, until_s)) if trip else []
+    lines = list(trip_lines(trip, moment, ground, until_s)) if trip else [moment.caution(moment.listed)]
     drawn = image(overview(moment, ground, trip), "Map of closed ground, and any trip")
     yield tag("section", tag("h2", "Trip" if trip else "Map"), *(tag("p", each) for each in lines), drawn)
     if trip and trip.stops:
