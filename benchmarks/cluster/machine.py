@@ -101,7 +101,7 @@ class Host:
     def __init__(self, machine: Machine) -> None:
         platform, disk, network = machine.wire.platform, machine.disk, machine.network
         self.on_stakes: set[Reading] = set()
-        network.watched.add((machine.index + 1) % len(machine.hosts))  # as if their stakes were neighbours
+        network.neighbours = {(machine.index + 1) % len(machine.hosts)}  # as if their stakes were neighbours
         self.mirror = Mirror(
             network,
             disk.folder / LOGS,
@@ -112,7 +112,7 @@ class Host:
         keepers = self.mirror.keepers() if machine.has_run else ()
         self.catch_up = CatchUp(network, keepers, self.mirror.owes, platform.clock)
         self.majority, places = Majority(network), Places(disk.folder, None, disk.memory)
-        self.mirror.is_in_touch = self.majority.is_held
+        self.mirror.is_in_touch, self.mirror.is_alive = self.majority.is_held, self.majority.is_alive
         self.keys = Keys(network, places, not machine.has_run, platform.clock, self.majority.is_held)
         self._note_winners(disk)
         self._remember(self.mirror.logged())

@@ -47,6 +47,8 @@ def simulate(seed: int, hosts: int, storms: int = 4, spares: int = 0) -> Outcome
                 faults.storm(_STORM_S)
                 changes = faults.retire, faults.replace, faults.lose_what_is_promised
                 world.draw.choice((*[faults.outlast] * 4, changes[2]) if spares else changes)()
+            while faults.counts.total() <= hosts:
+                faults.storm(_STORM_S)
             world.settle()
         except BrokenPromiseError as error:
             broken = f"at {world.wire.now_s:.1f} s: {error}"

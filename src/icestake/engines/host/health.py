@@ -43,7 +43,7 @@ class Health:
         self._started_s = time.monotonic()
         self._cpu_before_s = 0.0
         self.pids: Sequence[int] = ()  # of the supervisor and the emulators
-        self.zygote = 0
+        self.zygote = self.peers = 0
         self.is_short_of_keepers = False
         self.lacks_readings = False  # it began on a disk that may be empty or old, and has not got them back
         self.address = share.hosts[share.index] if share.hosts else None
@@ -90,6 +90,7 @@ class Health:
                 "short_of_copies": self.is_short_of_keepers,
                 "lacks_readings": self.lacks_readings,
                 "heard": self.heard,
+                "peers": self.peers,
             }
         self._background.begin(partial(self._write, report, [pid for usage in usages for pid in usage.pids]))
 

@@ -13,7 +13,7 @@ _MOST_LAG_S = 2.0  # a host further behind than this skips ahead ...
 _MOST_LAG_ROUNDS = (2, 10)  # ... but may always lag the first of these, and never the second
 _TRIAL_ROUNDS = 5  # one that lags more than the first, and gains nothing in this time, is held to that
 _TIMED_ROUNDS = 3
-_LEAST_FREEZE_S = 0.5
+_LEAST_FREEZE_S, _LEAST_BEHIND_S = 0.5, 0.1
 _LEAST_GAIN = 0.25  # the time lost in loading must be made up at this many steps a step
 _MOST_SKIPS = 1000  # that are timed one by one; the oldest are joined
 
@@ -73,6 +73,11 @@ class Pace:
         self._was_frozen, self._first_round_end = True, 0
         if self._position(now_s) >= self._steps + _MOST_LAG_S / self._slot_s:
             self._skip(self._steps - self.next_step)
+
+    def is_behind(self, now_s: float) -> bool:
+        """Whether it is on its way to skipping rounds."""
+        is_ruled = self._may_skip and self._seen_s is not None and not self.is_over
+        return is_ruled and -self.wait_s(now_s) > max(SLOTS * self._slot_s / 2, _LEAST_BEHIND_S)
 
     def is_late(self, now_s: float) -> bool:
         """Whether it is over a round behind, or has lately skipped rounds."""

@@ -30,6 +30,7 @@ from icestake.engines.host.replication.commit import Acknowledgements
 from icestake.engines.host.share import Share
 from icestake.engines.host.transport.exchange import Exchange
 from icestake.engines.host.transport.network import Network
+from icestake.engines.host.transport.streams import Streams
 from icestake.errors import UserError
 from icestake.record.reader import Record
 from icestake.stake.hazard_map.grid import Chart
@@ -120,6 +121,7 @@ class Supervisor:
         self._first_step = self._skipped_rounds = 0
         self._is_warm = self._is_caught_up = False
         self._upgraded_s = -math.inf
+        self._streams: Streams | None = None
 
     def run(self, connect: Callable[[Loop, Health], Network | None]) -> None:
         """Runs the share to its end. However it returns, no process that it started is left."""
@@ -134,6 +136,9 @@ class Supervisor:
             self.exchange = Exchange(self._share, network)
             self.acks = Acknowledgements(self._share, Record(self._share.out), network, self._disks, self._send)
             stack.enter_context(closing(self.acks))
+            if network:
+                self._streams = stack.enter_context(closing(Streams(self.loop, network)))
+                self.acks.copy_by(self._streams)
             self.desk = ControlServer(self._share, self.loop, network, self.acks, self._disks, self._send)
             stack.enter_context(closing(self.desk))
             self.health.lacks_readings = not self.desk.had_own_disk
@@ -326,8 +331,10 @@ class Supervisor:
             self._upgraded_s = self.acks.spent.upgraded_s
             for emulator in self._emulators:
                 emulator.channel.send("upgraded", self._upgraded_s)
+        self.desk.admission.is_late = self._pace.is_behind(time.time())
         self.desk.work()
-        if self._network:
+        if self._network and self._streams:
+            self._streams.work()
             self._network.beat()
             timeout_s = min(timeout_s, self._network.beat_s)
         with self.desk.sharing_syncs(may_delay=True):
@@ -347,6 +354,7 @@ class Supervisor:
     def _write_health(self) -> None:
         self.health.counts["acks_held_back"] = self.acks.held_back
         self.health.heard = self.acks.heard
+        self.health.peers = len(self._network.watched) if self._network else 0
         self.health.lacks_readings &= not (self.acks.is_refilled or self._first_step >= self._share.steps)
         self.health.is_short_of_keepers = self.acks.is_short_of_keepers and not self._pace.is_over
         if self._network and not self._network.is_fenced:

@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from icestake.engines.handhelds import MOST_VISITORS
+from icestake.engines.host.control.admission import RATE, Admission
 from icestake.engines.host.control.collect import Dispatch
 from icestake.engines.host.control.handheld import Visitors
 from icestake.engines.host.share import Share
@@ -52,3 +53,15 @@ def test_one_handheld_too_many_is_refused_and_the_others_go_on(share, monkeypatc
     monkeypatch.setattr("time.monotonic", lambda: 60.0)
     visitors.visit(-1, PLACE, replies.append)
     assert len(replies) == MOST_VISITORS + 2
+
+
+def test_a_late_host_admits_few_requests_of_each_kind_and_any_number_once_it_has_caught_up():
+    admission = Admission(lambda: now_s)
+    admission.is_late, admitted = True, 0
+    for step in range(10_000):
+        now_s = 100 + step / 1000
+        admitted += admission.admits("ask")
+        assert step % 100 or admission.admits("submit")
+    assert 10 * RATE <= admitted <= 11 * RATE + 1
+    admission.is_late = False
+    assert all(admission.admits("ask") for _ in range(10_000))

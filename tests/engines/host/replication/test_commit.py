@@ -61,7 +61,7 @@ def life(share, number):
             acks.work()
             for path in (share.out / "mirror").glob(f"*{ack_log.SUFFIX}"):
                 place = *map(int, path.stem.split("-")), path.stat().st_size
-                network.handlers[Kind.HAVE](1, replica._PLACE.pack(*place))
+                network.handlers[Kind.HAVE](1, replica.PLACE.pack(*place))
         assert not acks.held_back
 
     with closing(Acknowledgements(share, Record(share.out), network, share.out, lambda *_: None)) as acks:

@@ -5,6 +5,7 @@ import math
 from benchmarks.cluster.run import simulation
 from benchmarks.cluster.wire import Cut
 from icestake.engines.host.replication import replica
+from icestake.engines.host.replication.pulse import Pulse
 from icestake.engines.host.transport.packets import Kind
 from icestake.stake.ports import Reading
 from icestake.storage import ack_log
@@ -61,7 +62,7 @@ def test_late_word_of_a_copy_that_has_since_been_dropped_does_not_count(world): 
     owner, stand_in = world.machines[2], min(set(world.machines) - {2, *buddies(2)})
     owner.mirror.add(some_acks(2, 0, 5))
     world.run(10)
-    owner.handlers[Kind.HAVE](stand_in, replica._holding(owner.mirror._own))
+    owner.handlers[Kind.HAVE](stand_in, replica.holding(owner.mirror._own))
     assert not owner.mirror._stream(stand_in, (2, owner.life)).held
 
 
@@ -71,3 +72,52 @@ def test_a_reader_misses_no_copy_that_is_dropped_after_it_was_found(tmp_path):
     problems = []
     assert [each.ack for each in read_logs([dropped, kept], {}, problems, lambda _: (), dict, {})] == acks
     assert not problems
+
+
+def test_a_stand_in_drops_a_copy_once_its_reader_has_finished(world):  # noqa: F811
+    """As a retired host's log is read by all that hold it, before a new machine takes its place."""
+    world.lose(lost := buddies(2)[0])
+    world.machines[2].mirror.add(acks := some_acks(2, 0, 50))
+    world.run(20)
+    (stand_in,) = holders(world.machines, acks) - {2, *buddies(2)}
+    next(reader := world.machines[stand_in].mirror.lots_of({2}))
+    world.start(lost)
+    world.run(120)
+    assert stand_in in holders(world.machines, acks)
+    assert not list(reader)
+    world.run(300)
+    assert holders(world.machines, acks) == {2, *buddies(2)}
+
+
+def test_a_log_grows_with_its_readings_and_with_hosts_that_return_but_not_with_time(world):  # noqa: F811
+    def grows(far_returns=0):
+        size = machine.mirror.secure()
+        for _ in range(20):
+            world.run(1)
+            pulse.beat(world.now_s, 0, far_returns)
+        return machine.mirror.secure() > size
+
+    pulse = Pulse(machine := world.machines[2], machine.mirror, lambda: world.now_s)
+    assert grows() and not grows()
+    world.machines[next(host for host in range(6) if 2 in buddies(host))].mirror.add(some_acks(0, 0, 1))
+    assert grows() and not grows()
+    assert grows(far_returns=1) and not grows(far_returns=1)
+    machine.mirror.add(some_acks(2, 0, 1))
+    world.run(5)
+    assert grows(far_returns=1) and not grows(far_returns=1)
+
+
+def test_peers_expire_within_a_minute_of_a_power_cut_and_of_a_partition():
+    def peers():
+        return [len(machine.network.watched) for machine in cluster.members]
+
+    with simulation(1, 24) as cluster:
+        cluster.run(20)
+        calm = peers()
+        cluster.wire.cuts = [Cut({each.address[:2] for each in cluster.members[:9]}, cluster.wire.now_s + 20)]
+        cluster.run(20)
+        assert max(peers()) > max(calm)
+        for number, machine in enumerate(cluster.members):
+            machine.kill(number / 2, has_power=False)
+        cluster.run(12 + 60)
+        assert peers() == calm

@@ -40,6 +40,9 @@ class Machine:
         self.released, self.restored, self._world = [], [], world
         self.mirror = replica.Mirror(self, world.folder / str(index), self._release, self.restored.extend)
 
+    def clock(self):
+        return self._world.now_s
+
     def _release(self, acks):
         self.released += acks
 
@@ -404,7 +407,7 @@ def test_a_host_that_restarts_after_offering_a_gap_releases_only_what_a_buddy_ha
     def send(host, kind, body=b""):
         """Its entries do not get through, but for the first, which lies before the gap."""
         if kind == Kind.OFFER:
-            body = body[: replica._PLACE.size] + ack_log.encode(acks[0]) * (replica._PLACE.unpack_from(body)[2] == 0)
+            body = body[: replica.PLACE.size] + ack_log.encode(acks[0]) * (replica.PLACE.unpack_from(body)[2] == 0)
         Machine.send(again, host, kind, body)
 
     acks = offer_a_gap(world, monkeypatch, 1)

@@ -24,6 +24,7 @@ from icestake.engines.host import client
 from icestake.engines.host.addresses import parse_address
 from icestake.engines.host.channel import Loop
 from icestake.engines.host.client import Message
+from icestake.engines.host.control.admission import LATE, Admission
 from icestake.engines.host.control.collect import Dispatch
 from icestake.engines.host.control.handheld import Visitors
 from icestake.engines.host.control.membership import Membership
@@ -98,6 +99,7 @@ class ControlServer:
     ) -> None:
         self.closed_because = "the stakes are still starting"
         self.is_over = self.is_late = False
+        self.admission = Admission()
         self.round_wall_s = share.round_wall_s
         self._share, self._network, self._acks, self._send = share, network, acks, send
         self._ids = share.scenario.stakes.ids
@@ -317,7 +319,11 @@ class ControlServer:
         if refusal := self._refusals.get(ticket := self._number((caller, request))):
             reply(refusal)
             return
-        if self._share.host_of[request.stake] == self._share.index and ticket in self._tickets:
+        is_here = bool(self._share.host_of[request.stake] == self._share.index)
+        if not self.admission.admits((is_here, bool(request.key))):
+            reply({"waiting": LATE})
+            return
+        if is_here and ticket in self._tickets:
             reply({"waiting": ""})
         ticket = self._ticket(caller, request, reply)
         if time.monotonic() >= self._reminded_s.get(ticket, -math.inf) + _REMIND_S:

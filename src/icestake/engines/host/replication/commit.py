@@ -23,6 +23,7 @@ from icestake.engines.host.replication.stores import StakeDisks, scan_record
 from icestake.engines.host.share import Share
 from icestake.engines.host.transport.majority import Majority
 from icestake.engines.host.transport.network import Network
+from icestake.engines.host.transport.streams import Streams
 from icestake.files import listed
 from icestake.record.accounting import recorded_lives
 from icestake.record.reader import Record
@@ -53,6 +54,7 @@ class Acknowledgements:
         self._is_dirty = False
         self._catch_up: CatchUp | None = None
         self._pulse: Pulse | None = None
+        self._majority: Majority | None = None
         self._born_s = share.now_s()
         self._notes: list[Ack] = []  # of the gaps that the reconciliation in progress makes up for
         self._submitted: dict[Reading, Span | None] = {}  # in this life, with their places in the log until confirmed
@@ -207,11 +209,16 @@ class Acknowledgements:
     def depend_on(self, majority: Majority) -> None:
         if self._mirror and self._pulse:
             self._mirror.is_in_touch, majority.on_newcomer = majority.is_held, self._pulse.note_newcomer
+            self._mirror.is_alive, self._majority = majority.is_alive, majority
+
+    def copy_by(self, streams: Streams) -> None:
+        if self._mirror:
+            self._mirror.sender.streams = streams
 
     def beat(self, reported_s: float) -> None:
         """Takes how far the report in the host's folder goes."""
         if self._pulse and self._catch_up:
-            self._pulse.beat(reported_s, len(self._catch_up.askers))
+            self._pulse.beat(reported_s, len(self._catch_up.askers), self._majority.returns if self._majority else 0)
 
     def secure(self) -> int:
         """Makes all that was added outlive this process. On a full disk that takes until this much is `secured`."""

@@ -2,7 +2,8 @@
 
 A host appends what its stakes acknowledge to a log, and offers that log to two buddies that it can hear. An
 acknowledgement is released, to the record and to clients, once both say that they have synced those very bytes, and
-only while the host hears most machines. One buddy does only when no other host answers, and one rack alone never does.
+only while the host hears most machines. A new buddy need not have the older ones yet.
+ One buddy does only when no other host answers, and one rack alone never does.
 When a host starts a new life, whoever holds its earlier logs offers them back, and their readings return to the stakes.
 While a host is not heard, whoever holds its logs keeps them on other machines in its stead. Those are among a few
 that all holders agree on, since each new holder does the same. Such a stand-in drops its copy once the log's own host
@@ -14,16 +15,28 @@ Logs are read a piece at a time, so memory does not grow with them.
 import logging
 import math
 import random
-import struct
 import time
+from collections import Counter
 from collections.abc import Callable, Container, Iterator, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
 from icestake.engines.host.replication.placement import Keepers
+from icestake.engines.host.replication.transfer import (
+    BULK_BYTES,
+    GAP,
+    GAPS_AT_ONCE,
+    PLACE,
+    SPAN,
+    WINDOW,
+    Copy,
+    Early,
+    Sender,
+    holding,
+)
 from icestake.engines.host.transport.network import Network
-from icestake.engines.host.transport.packets import BODY_BYTES, Kind
+from icestake.engines.host.transport.packets import Kind
 from icestake.storage import ack_log
 from icestake.storage.ack_log import Ack, AckLog, OwnLog
 from icestake.storage.releases import Name, Span, joined
@@ -31,37 +44,15 @@ from icestake.storage.releases import Name, Span, joined
 log = logging.getLogger(__name__)
 
 _CALLS_AT_ONCE = 32
-_PLACE = struct.Struct("<HQQ")  # a log's host and life, and an offset in it
-_SPAN = struct.Struct("<HQQQ")  # the same, and a later offset
-_GAP = struct.Struct("<QQ")
-_MOST_GAPS = (BODY_BYTES - _PLACE.size) // _GAP.size
-_WINDOW_BYTES = 32 * BODY_BYTES
-_RETRY_S = 0.2
 _RESTORE_AGAIN_S = 2.0
 _LOOK_EVERY_S, _LOOK_BYTES = 1.0, 1 << 16
 _FIRST_LOTS, _LATER_LOTS = 16, 2  # of that size go back to the stakes: before they start, and then at a time
 _SILENT_BEATS = 5
 _UNREACHABLE_S = 10.0  # until then a silent host may only have stalled, and acknowledgements wait for it
 _FREE_STAND_INS, _MOST_BACKOFF_S = 4, 60.0  # each one beyond those puts off the next by another such silence
-_SPARE_S = 30.0  # a copy that nobody has offered for so long may be spare
-_WANT_AGAIN_S, _WANTS_AT_ONCE = 0.25, 16
+_SPARE_S = 10.0  # a copy that nobody has offered for so long may be spare
+_WANT_AGAIN_S = 0.25
 _MENDING_S = 2.0  # after this long a gap may be in every copy, and is asked for less often
-
-
-@dataclass
-class _Stream:
-    """The progress of one log towards one machine."""
-
-    held: int = 0
-    sent: int = 0
-    moved_s: float = 0.0
-    is_known: bool = False  # until the machine says how much it has, one packet at a time is enough
-    gaps: list[tuple[int, int]] = field(default_factory=list)  # what it lacks of the bytes that it is said to hold
-    refilled_s: float = -math.inf
-
-    def sound_to(self, start: int) -> int:
-        """Where the machine's unbroken run of entries from this offset ends."""
-        return min([self.held, *(max(first, start) for first, end in self.gaps if end > start)])
 
 
 @dataclass
@@ -114,6 +105,9 @@ class Mirror:
         self.on_loss: Callable[[], None] = lambda: None  # when no other machine has filled a gap in this host's logs
         self.heirs_of: Callable[[int], set[int]] = lambda _: set()  # who else needs a lost host's logs
         self.is_in_touch: Callable[[float], bool] = lambda _: True  # with most machines, and since that time
+        self.is_alive: Callable[[int], bool] = lambda _: False  # to some other host
+        self.changes = 0  # rises with each lot of readings that this machine logs, copies or releases
+        self.sender, self._early = Sender(network, self._clock), Early()
         self._network, self._folder, self._release, self._restore = network, folder, release, restore
         self._keepers: dict[int, Keepers] = {}  # of this host's logs, and of those of each host that is not heard
         self._searches: dict[int, _Search] = {}  # by the same hosts, while a usual keeper fails
@@ -122,14 +116,15 @@ class Mirror:
         self._started_s = self._listening_s = self._worked_s = self._clock()
         self._silent_s = max(1.0, _SILENT_BEATS * network.beat_s)
         self._logs = {(found.host, found.life): found for found in ack_log.open_logs(folder)}
-        self._streams: dict[tuple[int, Name], _Stream] = {}
+        self._streams: dict[tuple[int, Name], Copy] = {}
         self._owed_replies: set[tuple[int, Name]] = set()
         self._copied = 0  # how much of this life's log another machine is known to hold
         self._waiting_s: dict[int, float] = {}  # since when each machine has taken nothing that it was offered
         self._home_bytes = 0  # this life's log needs no copy until it is longer
         self._damage: dict[Name, _Damage] = {}
         self._idle: dict[Name, _Idle] = {}
-        self._lent: set[Name] = set()  # to a reader, which may not be done with them
+        self._lent: Counter[Name] = Counter()  # to readers that are not done with them
+        self._taking: set[int] = set()  # the machines to which this turn had logs to offer
         self._behind: set[int] = set()  # the machines that lacked some of what this turn had to offer
         self._passed_over: list[tuple[Name, range]] = []  # gaps whose entries were not released in their turn
         self._looks = self._read_through()
@@ -151,7 +146,7 @@ class Mirror:
         network.handlers |= {Kind.OFFER: self._offered, Kind.HAVE: self._has}
         network.handlers |= {Kind.GAP: self._told_of_gap, Kind.WANT: self._wanted}
         network.handlers |= {Kind.SPARE: self._asked_if_spare, Kind.DROP: self._told_to_drop}
-        network.on_new_life = self._forget
+        network.on_new_life, network.needed_for_copies = self._forget, self._needed
 
     @property
     def held_back(self) -> int:
@@ -199,6 +194,7 @@ class Mirror:
     def add(self, acks: Sequence[Ack]) -> Span:
         """Returns their place in this life's log."""
         start = self._own.size
+        self.changes += not all(map(ack_log.is_note, acks))
         self._own.append(b"".join(map(ack_log.encode, acks)))
         return start, self._own.size
 
@@ -242,7 +238,7 @@ class Mirror:
             for host, name in [owed for owed in self._owed_replies if not self._is_mending(owed[1])]:
                 self._owed_replies.remove((host, name))
                 self._logs[name].sync()
-                self._network.send(host, Kind.HAVE, _holding(self._logs[name]))
+                self._network.send(host, Kind.HAVE, holding(self._logs[name]))
         except OSError as error:
             self._fail(error)
         self._release_what_is_kept()
@@ -255,6 +251,7 @@ class Mirror:
                     self._offer(host, name)
             elif self._is_heard(held.host) and self._is_owed_back(held):
                 self._offer(held.host, name)
+        self._taking = set().union(*takers.values())
         self._searches = {owner: search for owner, search in self._searches.items() if owner in takers}
         self._waiting_s = {host: since_s for host, since_s in self._waiting_s.items() if host in self._behind}
         for host, name in [key for key in self._streams if key[1][0] not in takers and key[0] != key[1][0]]:
@@ -278,11 +275,11 @@ class Mirror:
         due |= {name: held.size for name, held in self._logs.items() if held.host in self._network.retired}
         keepers = {owner: self._settled_keepers(owner) for owner in {owner for owner, _ in due}}
         copies = (
-            (self._stream(host, name), size)
+            (self._stream(host, name), self._logs[name], size)
             for name, size in due.items()
             for host in {*keepers[name[0]], *self.heirs_of(name[0])}
         )
-        return all(keepers.values()) and all(copy.held >= size for copy, size in copies)
+        return all(keepers.values()) and not any(copy.lacks(held, size) for copy, held, size in copies)
 
     def owes(self, host: int) -> bool:
         return any(held.host == host and self._is_owed_back(held) for held in self._logs.values())
@@ -307,8 +304,11 @@ class Mirror:
     def lots_of(self, hosts: Container[int]) -> Iterator[list[Ack]]:
         """The entries of these hosts' logs."""
         logs = [held for held in self._logs.values() if held.host in hosts]
-        self._lent.update((held.host, held.life) for held in logs)
-        return (acks for held in logs for _, acks in held.pieces(lot_bytes=_LOOK_BYTES))
+        self._lent += (names := Counter((held.host, held.life) for held in logs))
+        try:
+            yield from (acks for held in logs for _, acks in held.pieces(lot_bytes=_LOOK_BYTES))
+        finally:
+            self._lent -= names
 
     def close(self) -> None:
         try:
@@ -352,12 +352,12 @@ class Mirror:
         for name, held in self._logs.items():
             if held.host != network.index and now_s - self._idle.setdefault(name, _Idle(now_s)).since_s >= _SPARE_S:
                 usual = Keepers(network.hosts, held.host, held.host, network.retired).usual
-                self._idle[name] = _Idle(now_s, _SPAN.pack(*name, held.size, round(now_s - self._started_s)))
+                self._idle[name] = _Idle(now_s, SPAN.pack(*name, held.size, round(now_s - self._started_s)))
                 if network.index not in usual and self._is_heard(held.host):
                     network.send(held.host, Kind.SPARE, self._idle[name].question)
 
     def _asked_if_spare(self, host: int, body: bytes) -> None:
-        owner, life, size, _ = _SPAN.unpack(body)
+        owner, life, size, _ = SPAN.unpack(body)
         if owner != self._network.index or not (held := self._logs.get(name := (owner, life))) or held.gaps:
             return
         usual = self._keepers_of(owner).usual
@@ -370,7 +370,7 @@ class Mirror:
             self._network.send(host, Kind.DROP, body)
 
     def _told_to_drop(self, host: int, body: bytes) -> None:
-        name = _SPAN.unpack(body)[:2]
+        name = SPAN.unpack(body)[:2]
         if name in self._idle and self._idle[name].question == body and name not in self._lent:
             try:
                 self._logs[name].delete()
@@ -400,11 +400,19 @@ class Mirror:
             if now_s - damage.asked_s < (_WANT_AGAIN_S if self._is_mending(name) else _MENDING_S):
                 continue
             damage.asked_s = now_s
+            if not is_own and (wide := next(_wide_gaps(held), None)) is not None:
+                damage.found_s = -math.inf
+                if not self._fills_itself(held, wide):  # a stream is for the others to offer, once they know
+                    told = (
+                        {held.host} if self._is_heard(held.host) else self._taking | self._keepers_of(held.host).likely
+                    )
+                    self._owed_replies.update((host, name) for host in told - {network.index})
+                continue
             holders = {held.host, *self._keepers_of(held.host).likely, *network.watched}
-            for gap in self._random.sample(list(held.gaps.items()), min(len(held.gaps), _WANTS_AT_ONCE)):
+            for gap in self._random.sample(list(held.gaps.items()), min(len(held.gaps), GAPS_AT_ONCE)):
                 if not self._fills_itself(held, gap[0]):
                     for host in holders - {network.index}:
-                        network.send(host, Kind.WANT, _SPAN.pack(*name, *gap))
+                        network.send(host, Kind.WANT, SPAN.pack(*name, *gap))
             if is_own and not self._is_mending(name) and (ends := frozenset(held.gaps.values())) - damage.given_up:
                 damage.given_up = ends
                 self.on_loss()
@@ -439,8 +447,8 @@ class Mirror:
         if not self.is_in_touch(self._chosen_s):
             return
 
-        def copies(name: Name) -> list[_Stream]:
-            return [self._streams.get((buddy, name)) or _Stream() for buddy in buddies]
+        def copies(name: Name) -> list[Copy]:
+            return [self._streams.get((buddy, name)) or Copy() for buddy in buddies]
 
         def release(name: Name, start: int, stop: int) -> int:
             """A lot of entries that are here and at every buddy. Returns where it ends."""
@@ -449,6 +457,7 @@ class Mirror:
             if held.gap_end(start):
                 return start
             self._release(acks)
+            self.changes += bool(acks)
             if end > start:
                 self.recorded[name] = joined([*self.recorded.get(name, ()), (start, end)])
             return end
@@ -461,6 +470,11 @@ class Mirror:
             if (end := held.gap_end(start)) and all(copy.held >= end for copy in copies(name)):
                 self._passed_over.append((name, range(start, end)))
                 self.released[name] = end
+
+    def _needed(self) -> set[int]:
+        """The hosts that it must go on hearing."""
+        owners = {host for host, _ in self._logs}
+        return (owners | self._taking | self.usual_keepers()) - {self._network.index}
 
     def _keepers_of(self, owner: int) -> Keepers:
         if owner not in self._keepers or self._keepers[owner].hosts is not self._network.hosts:
@@ -558,107 +572,97 @@ class Mirror:
         return min(self._network.silent_s(host), self._clock() - self._listening_s) < _UNREACHABLE_S
 
     def _is_lost(self, host: int) -> bool:
-        return not self._is_heard(host) and self._clock() - self._started_s >= self._silent_s
+        is_silent = not self._is_heard(host) and self._clock() - self._started_s >= self._silent_s
+        return is_silent and (host in self._network.retired or not self.is_alive(host))
 
     def _is_owed_back(self, held: AckLog) -> bool:
-        stream = self._streams.get((held.host, (held.host, held.life)))
-        return held.life != self._network.life_of(held.host) and held.size > (stream.held if stream else 0)
+        copy = self._streams.get((held.host, (held.host, held.life))) or Copy()
+        return held.life != self._network.life_of(held.host) and copy.lacks(held, held.size)
 
     def _offer(self, host: int, name: Name) -> None:
         held, now_s = self._logs[name], self._clock()
         if held is self._own and held.size <= self._home_bytes and not self.needs_copies:
             return
-        stream = self._stream(host, name)
-        if stream.held < held.size:
+        if (copy := self._stream(host, name)).held < held.size:
             self._behind.add(host)
-        if stream.gaps and now_s - stream.refilled_s > _RETRY_S:  # each packet also draws a new list of them
-            stream.refilled_s = now_s
-            for gap in self._random.sample(stream.gaps, min(len(stream.gaps), _WANTS_AT_ONCE)):
-                self._send_span(host, name, *gap, 1)
-        if stream.sent <= stream.held or now_s - stream.moved_s > _RETRY_S:
-            stream.sent, stream.moved_s = stream.held, now_s
-        while stream.sent < min(held.size, stream.held + (_WINDOW_BYTES if stream.is_known else 1)):
-            if end := self._send_entries(host, name, stream.sent):
-                stream.sent = end
-            elif end := held.gap_end(stream.sent):
-                self._network.send(host, Kind.GAP, _SPAN.pack(*name, stream.sent, end))
-                stream.sent = end
-            else:
-                return
+        is_awaited = held is self._own or self.released.get(name, held.size) < held.size
+        if self.sender.offer(host, held, copy, self.released.get(name, 0) * is_awaited):
             self._waiting_s.setdefault(host, now_s)
 
-    def _send_entries(self, host: int, name: Name, start: int) -> int | None:
-        """A packet of them, if there are any at this offset. Returns where they end."""
-        if not (entries := self._logs[name].read(start, BODY_BYTES - _PLACE.size)):
-            return None
-        self._network.send(host, Kind.OFFER, _PLACE.pack(*name, start) + entries)
-        return start + len(entries)
-
     def _wanted(self, host: int, body: bytes) -> None:
-        owner, life, start, end = _SPAN.unpack(body)
-        if (owner, life) in self._logs:
-            self._send_span(host, (owner, life), start, end, _WINDOW_BYTES // BODY_BYTES)
-
-    def _send_span(self, host: int, name: Name, start: int, end: int, packets: int) -> None:
-        """The first entries that this machine has between two offsets."""
-        held = self._logs[name]
-        while packets and start < min(end, held.size):
-            sent = self._send_entries(host, name, start)
-            start, packets = sent or held.gap_end(start) or end, packets - bool(sent)
+        owner, life, start, end = SPAN.unpack(body)
+        if held := self._logs.get((owner, life)):
+            self.sender.send_span(host, held, start, end, WINDOW)
 
     def _told_of_gap(self, host: int, body: bytes) -> None:
-        owner, life, start, end = _SPAN.unpack(body)
+        owner, life, start, end = SPAN.unpack(body)
         if owner >= len(self._network.hosts):
             raise ValueError("malformed gap")
         try:
             if start <= (held := self._log((owner, life))).size < end:
                 held.skip_to(end)
+                if owner != self._network.index and list(_wide_gaps(held)):  # so it is no damage
+                    self._damage[owner, life] = _Damage(-math.inf, self._clock())
+                self._go_on(held, self._early.take(held))
             self._owed_replies.add((host, (owner, life)))
         except OSError as error:
             self._fail(error)
 
     def _offered(self, host: int, body: bytes) -> None:
-        owner, life, start = _PLACE.unpack_from(body)
-        name, entries = (owner, life), body[_PLACE.size :]
+        owner, life, start = PLACE.unpack_from(body)
+        name, entries = (owner, life), body[PLACE.size :]
         if owner >= len(self._network.hosts) or max(ack_log.entry_ends(entries), default=0) != len(entries):
             raise ValueError("malformed offer")
         try:
             held = self._log(name)
             self._network.watched.update({owner} - {self._network.index})
-            while (lacking := held.lacking(start, entries))[1]:
-                self._fill(held, *lacking)
-            if start <= held.size < start + len(entries):
-                self._take(owner, entries := entries[held.size - start :])
-                held.append(entries)
+            if start > held.size:
+                self._early.keep(held, start, entries)
+            else:
+                self._go_on(held, (start, entries))
             self._owed_replies.add((host, name))
         except OSError as error:
             self._fail(error)
 
+    def _go_on(self, held: AckLog, offered: tuple[int, bytes] | None) -> None:
+        """Takes these entries, and any that came early and follow them."""
+        while offered:
+            start, entries = offered
+            while (lacking := held.lacking(start, entries))[1]:
+                self._fill(held, *lacking)
+            if held.size < start + len(entries):
+                self._take(held.host, entries := entries[held.size - start :])
+                held.append(entries)
+            offered = self._early.take(held)
+
     def _fill(self, held: AckLog, start: int, entries: bytes) -> None:
         self._take(held.host, entries)
         held.fill(start, entries)
+        if damage := self._damage.get((held.host, held.life)):
+            damage.asked_s = self._clock()  # more may be on its way
 
     def _take(self, owner: int, entries: bytes) -> None:
         decoded = list(ack_log.decode(entries))
         self.on_copy(acks := ack_log.without_notes(decoded))
+        self.changes += bool(acks)
         if owner == self._network.index:
             self.on_own_signs([entry for _, entry in decoded if ack_log.is_note(entry)])
             self._restore(acks)
 
     def _has(self, host: int, body: bytes) -> None:
-        owner, life, size = _PLACE.unpack_from(body)
+        owner, life, size = PLACE.unpack_from(body)
         if not (stream := self._streams.get((host, (owner, life)))):  # it is late, and that copy may be gone
             return
         if size >= stream.held:
-            stream.gaps = list(_GAP.iter_unpack(body[_PLACE.size :]))
+            stream.gaps = list(GAP.iter_unpack(body[PLACE.size :]))
         if size > stream.held:
-            stream.held, stream.moved_s, stream.is_known = size, self._clock(), True
+            stream.held, stream.is_known = size, True
             self._waiting_s.pop(host, None)
         if (owner, life) == (self._own.host, self._own.life):
             self._copied = max(self._copied, size)
 
-    def _stream(self, host: int, name: Name) -> _Stream:
-        return self._streams.get((host, name)) or self._streams.setdefault((host, name), _Stream())
+    def _stream(self, host: int, name: Name) -> Copy:
+        return self._streams.get((host, name)) or self._streams.setdefault((host, name), Copy())
 
     def _forget(self, host: int) -> None:
         """A host in a new life may have lost its disk, so it is offered everything again."""
@@ -682,6 +686,11 @@ class Mirror:
             )
 
 
+def _wide_gaps(held: AckLog) -> Iterator[int]:
+    """Where they start."""
+    return (start for start, end in held.gaps.items() if end - start > BULK_BYTES)
+
+
 def _lots(held: AckLog) -> Iterator[bytes]:
     """Its entries, a few at a time. A gap is an empty lot."""
     start = 0
@@ -689,11 +698,3 @@ def _lots(held: AckLog) -> Iterator[bytes]:
         entries = held.read(start, _LOOK_BYTES)
         start = start + len(entries) if entries else held.gap_end(start) or held.size
         yield entries
-
-
-def _holding(held: AckLog) -> bytes:
-    """How far this copy of a log goes, and its gaps. If there are too many for a packet, the last ones count as one."""
-    gaps = sorted(held.gaps.items())
-    if len(gaps) > _MOST_GAPS:
-        gaps[_MOST_GAPS - 1 :] = [(gaps[_MOST_GAPS - 1][0], gaps[-1][1])]
-    return _PLACE.pack(held.host, held.life, held.size) + b"".join(_GAP.pack(*gap) for gap in gaps)

@@ -19,7 +19,8 @@ class Exchange:
         self._numbers, self._joiner = itertools.count(), Joiner()
         if network:
             network.handlers[Kind.FRAMES] = self._received
-            network.watched.update(share.neighbours)
+            network.neighbours = set(share.neighbours)
+            network.watched.update(network.neighbours)
 
     def post(self, owner: int, message: bytes) -> None:
         if owner < self._share.emulators:

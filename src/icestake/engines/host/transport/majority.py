@@ -78,6 +78,8 @@ class Majority:
         self.state = 0  # this host's, as others are told it
         self.states = np.zeros(len(network.hosts), np.uint16)
         self.last_s = np.full(len(network.hosts), -np.inf)  # under any roster. A move counts as word
+        self._word_of_s = self.last_s.copy()  # the same, without that
+        self.returns = 0  # rises whenever some host starts, or is heard after a silence
         self._hosts, self._joiner, self._answers = network.hosts, Joiner(), 0
         self.lease_s = _SPARE_LEASE_S + math.log2(len(network.hosts))
         self._due_s = self._word_s = self._counted_s = -math.inf
@@ -107,6 +109,10 @@ class Majority:
         """Of the newest word of that host, by whomever it came."""
         self._follow_roster()
         return self._network.clock() - float(self._seen_s[host])
+
+    def is_alive(self, host: int) -> bool:
+        """Whether any host has heard it within the lease, though this one may be too busy to."""
+        return self._network.clock() - float(self._word_of_s[host]) < self.lease_s
 
     def is_silent_to_all(self, host: int) -> bool:
         """Whether word of it would have come by now, if any host that this one reaches had heard it."""
@@ -169,8 +175,12 @@ class Majority:
         states, ages = np.frombuffer(table, "<u2", count), np.frombuffer(table, np.uint8, count, 2 * count)
         if life == self._network.life:
             seen_s = np.where(ages == _NEVER, -np.inf, asked_s - ages * _AGE_UNIT_S)
-            np.copyto(self.states, states, where=seen_s > self._seen_s)
+            is_news = seen_s > self._seen_s
+            self.returns += bool(((self.states ^ states)[is_news] & State.STARTING).any())
+            np.copyto(self.states, states, where=is_news)
             np.maximum(self._seen_s, seen_s, out=self._seen_s)
             seen_s[ages == _OLDEST] = -np.inf  # it may be any older
+            self.returns += bool((seen_s > self._word_of_s + self.lease_s / 2).any())
+            np.maximum(self._word_of_s, seen_s, out=self._word_of_s)
             np.maximum(self.last_s, seen_s, out=self.last_s)
             np.maximum(self._sure_s, seen_s, out=self._sure_s, where=states & State.UNSURE == 0)

@@ -50,6 +50,7 @@ _FOR_CLIENTS = (
     Kind.WANT,
     Kind.PING,
     Kind.PONG,
+    Kind.ECHO,
     Kind.ROSTER,
     Kind.GOSSIP,
     Kind.RUMOURS,
@@ -63,6 +64,7 @@ _WITHIN_A_ROSTER = *_GOSSIP, Kind.CLAIM, Kind.VOTE, Kind.RECALL, Kind.WINNERS, K
 _TO_ANY_HOST = *_GOSSIP, Kind.PING, Kind.PONG  # so it is no sign of a move that the receiver has not been heard
 _WINDOW = 4096  # packets by which one may be overtaken
 _TELL_EVERY_S = 0.2
+_REVIEW_EVERY_S, _UNNEEDED_S = 0.5, 10.0
 _RESEND_WITHIN_S = 1.0
 _APPEAL_S = 2.0  # how long an ousted host asks around, in case it was told by one that is out of date
 _APPEALS_AT_ONCE = 4
@@ -78,6 +80,7 @@ class Peer:
     next_out: int = 0
     next_in: int = 0
     gaps: int = 0  # packets of this life that were skipped, and have not turned up since
+    needed_s: float | None = None  # when either host last needed to hear the other, while it is watched
     is_suspect: bool = False
     told_s: float = -math.inf  # of the roster
     last: Packet | None = None  # that it was sent, and that a new life of it is sent again
@@ -110,8 +113,11 @@ class Network:
         self.clock, self._ips_of = platform.clock, platform.ips_of
         self.life = platform.time_ns() // 1000
         self.watched: set[int] = set()  # these get a packet at least every `beat_s`, and answer in kind
+        self.neighbours: set[int] = set()  # whose stakes hear this host's
+        self.needed_for_copies: Callable[[], set[int]] = set
         self.handlers: dict[int, Callable[[int, bytes], None]] = {
             Kind.BEAT: lambda host, body: None,
+            Kind.ECHO: lambda host, body: None,
             Kind.PING: lambda host, body: self.send(host, Kind.PONG),
             Kind.PONG: lambda host, body: None,
             Kind.ROSTER: self._told_roster,
@@ -124,6 +130,7 @@ class Network:
         self._key, self._counts, self._joiner = key, counts, Joiner()
         self._amended_s, self._appealed_s = self.clock(), -math.inf
         self._random = random.Random(self.life)
+        self._needed, self._reviewed_s = set[int](), -math.inf
         self._peers: dict[int, Peer] = {}
         self._unnamed: deque[tuple[float, Peer, Callable[[], None]]] = deque(maxlen=_MOST_WAITING)  # and until when
         self._look_ups: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
@@ -179,6 +186,26 @@ class Network:
             peer.last = None if kind == Kind.REQUEST else packet  # the life that it was meant for may have refused it
             self._post(host, packet)
 
+    def seal_long(self, host: int, kind: Kind, body: bytes) -> bytes:
+        """A packet for a stream."""
+        peer = self._peer(host)
+        peer.next_out += 1
+        self._counts.update(packets_sent=1, bytes_sent=len(body))
+        return packets.seal(self._key, host, self._packet(kind, body, peer.life)._replace(sequence=peer.next_out - 1))
+
+    def take_long(self, sealed: bytes, ip: str) -> bool:
+        """From a stream. False if no host of this run made it."""
+        packet = packets.unseal(self._key, self.index, sealed)
+        if not packet or packet.sender >= len(self.hosts) or packet.kind != Kind.OFFER:
+            self._counts["packets_foreign"] += 1
+            return False
+        self._take(packet, (ip, self.hosts[packet.sender].port), len(sealed))
+        return True
+
+    def target_of(self, host: int) -> tuple[str, int] | None:
+        """None until its name has been looked up."""
+        return next(((ip, self.hosts[host].port) for ip in self._peer(host).ips), None)
+
     def answer_spare(self, offer: Packet, source: tuple[str, int], kind: Kind, body: bytes) -> None:
         """With the roster too, if the spare's differs."""
         answers = [(kind, body)]
@@ -201,6 +228,7 @@ class Network:
         if not (target or peer.ips):
             self._unnamed.append((self.clock() + _name_wait_s(packet), peer, partial(self._post, host, packet)))
             return
+        assert len(packet.body) <= packets.BODY_BYTES
         datagram = packets.seal(self._key, host, packet._replace(sequence=peer.next_out))
         peer.next_out += 1
         with suppress(OSError):  # the receiver sees the gap, and counts it
@@ -221,9 +249,22 @@ class Network:
                 self._unnamed.append(waiting)
         if self.is_fenced:
             self._appeal()
+        if now_s - self._reviewed_s >= _REVIEW_EVERY_S:
+            self._review_peers(now_s)
         for host in self.watched:
-            if now_s - self._peer(host).sent_s >= self.beat_s:
-                self.send(host, Kind.BEAT)
+            if now_s - (peer := self._peer(host)).sent_s >= self.beat_s:
+                self.send(host, Kind.BEAT if peer.needed_s is None or host in self._needed else Kind.ECHO)
+
+    def _review_peers(self, now_s: float) -> None:
+        """A host that is watched only because it asks gets an `ECHO`, which asks for nothing. So peers expire."""
+        self._needed, self._reviewed_s = (self.neighbours | self.needed_for_copies()) - self.retired, now_s
+        self.watched |= self._needed
+        for host in list(self.watched):
+            if (peer := self._peer(host)).needed_s is None or host in self._needed:
+                peer.needed_s = now_s
+            elif now_s - peer.needed_s > _UNNEEDED_S:
+                peer.needed_s = None
+                self.watched.remove(host)
 
     def silent_s(self, host: int) -> float:
         """How long ago the host was last heard."""
@@ -313,6 +354,7 @@ class Network:
     def _handle(self, packet: Packet) -> None:
         if packet.kind not in _FOR_CLIENTS:
             self.watched.add(packet.sender)
+            self._peer(packet.sender).needed_s = self.clock()
         is_meant = packet.roster == self.members.digest or packet.kind not in _WITHIN_A_ROSTER
         if packet.kind == Kind.ROSTER or (is_meant and not self.is_fenced):
             self._dispatch(packet)

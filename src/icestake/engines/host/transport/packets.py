@@ -11,6 +11,7 @@ PACKET_BYTES = 1400  # leaves room in a 1,500-byte MTU for IP, UDP and a tunnel
 _TAG_BYTES = 12
 _HEADER = struct.Struct("<BBHQQQQ")  # version, then a `Packet` without its body
 BODY_BYTES = PACKET_BYTES - _TAG_BYTES - _HEADER.size
+LONG_BODY_BYTES = 1 << 16  # in a stream
 _PIECE = struct.Struct("<IHH")  # the message's number, this piece's place in it, and how many it has
 WHOLE_BYTES = BODY_BYTES - _PIECE.size  # a longer message is cut in pieces
 _MAX_UNFINISHED = 1024
@@ -45,6 +46,7 @@ class Kind(IntEnum):
     UNBLOCK = 24
     RUMOURS = 25
     STANDBY = 26
+    ECHO = 27
 
 
 class Packet(NamedTuple):
@@ -63,7 +65,7 @@ def run_key(*facts: object) -> bytes:
 
 
 def seal(key: bytes, receiver: int, packet: Packet) -> bytes:
-    assert len(packet.body) <= BODY_BYTES
+    assert len(packet.body) <= LONG_BODY_BYTES
     data = _HEADER.pack(VERSION, *packet[:4], packet.to_life, packet.roster) + packet.body
     return _tag(key, receiver, data) + data
 
