@@ -334,3 +334,27 @@ def test_a_synced_reading_outlives_a_power_cut_that_spoils_32_kib(tmp_path):
         assert keys <= {each.key for each in salvage(path)[0]}
         Path(f"{path}-twin").unlink()
     assert not keys <= {each.key for each in salvage(path)[0]}
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_a_run_resumes_where_it_stopped_with_its_readings_and_keys(tmp_path, is_killed):
+    run, keys = tmp_path / "run", {"duration_s": FOREVER_S}
+    with launch(tmp_path, line(3), "--speedup", 1200, "--resume", **keys) as first:
+        answer(run, "s0", 1200)
+        client.submit(run, "s0", "s1", 40.0, "before", PATIENCE_S)
+        if not is_killed:
+            first.process.terminate()
+            first.process.wait(PATIENCE_S)
+    stopped_s = Record(run).last_t_s
+    with launch(tmp_path, line(3), **keys) as refused:
+        assert refused.process.wait(PATIENCE_S) == 2 and "--resume" in refused.output
+    with launch(tmp_path, line(4), "--resume", **keys) as refused:
+        assert refused.process.wait(PATIENCE_S) == 2 and "a different scenario" in refused.output
+    with launch(tmp_path, line(3), "--speedup", 600, "--resume", **keys):
+        answer(run, "s0", stopped_s + 600)
+        with pytest.raises(UserError, match="already names another reading"):
+            client.submit(run, "s1", "s2", 41.0, "before", PATIENCE_S)
+        client.submit(run, "s0", "s1", 40.0, "before", PATIENCE_S)
+    for rows in estimates(run).values():
+        assert all(0 < later["t_s"] - row["t_s"] < 2.5 * ROUND_S for row, later in pairwise(rows))
+    assert len(names := [ack["reading"] for ack in acks(run)]) == len(set(names)) and "before" in names

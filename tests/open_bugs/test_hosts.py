@@ -14,8 +14,7 @@ from tests.engines.host.idempotency.test_quorum import World
 from tests.engines.host.support import Fleet, answer, estimates, eventually, fleet, line
 from tests.open_bugs.marks import expect_failure
 from tests.record.promises.test_durable import restored_with_a_point
-from tests.record.test_accounting import ALL, RACK, Hosts
-from tests.world.support import fault, make, write
+from tests.world.support import fault, write
 
 
 def test_some_new_keys_are_granted_after_a_power_cut_that_one_host_of_twelve_does_not_survive(tmp_path, request):
@@ -60,17 +59,6 @@ def test_a_collection_frees_room_in_a_hosts_log(tmp_path, request):
         after = copies()
     expect_failure(request, "a collection has one copy, so a log and its two copies are never pruned")
     assert after < before
-
-
-def test_readings_leaves_no_doubt_after_two_machines_lost_their_folders_and_no_reading(tmp_path, request):
-    hosts = Hosts(make(tmp_path, line(8), duration_s=86_400), tmp_path)
-    hosts.run(ALL)
-    hosts.end(RACK, is_clean=False)
-    for host in RACK:
-        hosts.lose(host, "both")
-    hosts.run(ALL)
-    expect_failure(request, "they may have been cut off first, and no operator can say that they were not")
-    assert hosts.verdict() == "whole"
 
 
 def test_check_judges_a_folder_that_was_restored_from_a_backup(tmp_path, request):

@@ -25,6 +25,7 @@ from icestake.storage.sqlite import SqliteDisk, disk_path
 from icestake.world.run_folder import start_run
 from tests.engines.host.support import line
 from tests.engines.test_lost_together import keys, listed
+from tests.office.surveys import icestake
 from tests.world.support import make
 
 ALL, RACK, OTHERS = range(4), (0, 1), (2, 3)
@@ -313,3 +314,23 @@ def test_the_logs_journals_and_votes_of_hosts_that_were_killed_under_0_10_0_open
         with closing(Keys(None, Places(run / "disks"), is_new=False)) as votes:
             ends = f"s{2 * host}", f"s{2 * host + 1}"
             assert [votes.claim(f"tape {host}", meaning(*ends, range_m)) for range_m in (41.0, 40.0)] == [False, True]
+
+
+def test_readings_leaves_no_doubt_after_two_machines_lost_their_folders_and_no_reading(hosts, tmp_path):
+    """Once an operator accepts that, since they may have been cut off first. The next such loss is doubted again."""
+
+    def readings(*options, given=ALL):
+        return icestake(
+            "readings", *(tmp_path / f"run{host}" for host in given), "--out", tmp_path / "out.csv", *options
+        )
+
+    for _ in range(2):
+        hosts.end(RACK, is_clean=False)
+        for host in RACK:
+            hosts.lose(host, "both")
+        hosts.run(ALL)
+        assert hosts.verdict() == "doubted" and "see --accept-loss" in readings().output
+        assert readings("--accept-loss").exit_code == 0
+        hosts.run(ALL)
+        assert hosts.verdict() == "whole" and "An operator has accepted" in readings().output
+    assert readings("--accept-loss", given=OTHERS).exit_code == 1

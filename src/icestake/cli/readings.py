@@ -10,7 +10,10 @@ from icestake.errors import IncompleteError
 @click.command("readings")
 @click.argument("runs", metavar="RUN [RUN ...]", nargs=-1, required=True, type=click.Path(path_type=Path))
 @click.option("--out", required=True, type=click.Path(dir_okay=False, path_type=Path), help="The CSV file to write.")
-def command(runs: tuple[Path, ...], out: Path) -> None:
+@click.option(
+    "--accept-loss", is_flag=True, help="Note that lost machines' folders are gone, and doubt them no longer."
+)
+def command(runs: tuple[Path, ...], out: Path, accept_loss: bool) -> None:
     """Write every reading on the stakes' own disks, and every collected one, to a CSV file.
 
     The columns are stake,reading,a,b,t_s,range_m,source,count,first_s,last_s,survey,check.
@@ -21,7 +24,9 @@ def command(runs: tuple[Path, ...], out: Path) -> None:
 
     A reading that is only in a host's log of acknowledgements has source log.
 
-    Exits 1, with the file written, if confirmed readings may be missing from it.
+    Exits 1, with the file written, if confirmed readings may be missing from it. Machines that were lost together may
+    have had a reading's only copies. Once you have given every folder that still exists, --accept-loss ends that doubt
+    for good. It covers no later loss, and no reading that is known to be missing.
     """
     import pyarrow as pa
 
@@ -32,7 +37,7 @@ def command(runs: tuple[Path, ...], out: Path) -> None:
 
     refuse_own_file(out, runs)
     refuse_other_table(out)
-    found = gather(runs)
+    found = gather(runs, accept_loss)
     sources = {"disk": found.on_disks, "collected": found.collected, "log": found.logged}
     at = found.on_disks.column_names.index("range_m") + 1
     tables = [rows.add_column(at, "source", pa.repeat(name, len(rows))) for name, rows in sources.items()]
@@ -46,4 +51,5 @@ def command(runs: tuple[Path, ...], out: Path) -> None:
     more = f", and {count:,} from collections" if (count := len(found.collected)) else ""
     click.echo(f"Wrote {len(found.on_disks):,} rows to {out}, from {disks}{more}.")
     if found.doubts:
-        raise IncompleteError(f"confirmed readings may be missing: {'; '.join(found.doubts)}")
+        advice = ". If no other folder exists, see --accept-loss" * (bool(found.losses) and not accept_loss)
+        raise IncompleteError(f"confirmed readings may be missing: {'; '.join(found.doubts)}{advice}")

@@ -29,7 +29,7 @@ if TYPE_CHECKING:
 )
 @click.option("--workers", type=click.IntRange(1), help="Processes of the sim engine.  [default: all cores]")
 @click.option("--seed", type=int, help="Replaces the scenario's seed. It also draws a built-in scenario's layout.")
-@click.option("--resume", is_flag=True, help="Go on with the sim in --out, if it was stopped or killed.")
+@click.option("--resume", is_flag=True, help="Go on with the run in --out, if it was stopped or killed.")
 def command(
     scenario: str, out: Path, engine: str, speedup: float | None, workers: int | None, seed: int | None, resume: bool
 ) -> None:
@@ -40,8 +40,6 @@ def command(
     """
     if speedup is not None and math.isnan(speedup):
         raise click.BadParameter("nan is not a speed", param_hint="--speedup")
-    if resume and engine != "sim":
-        raise click.UsageError("--resume needs --engine sim. Real processes rejoin their run with `icestake host`.")
     if engine == "sim" and speedup is not None:
         click.echo("--speedup has no effect on the sim engine, which runs as fast as it can.", err=True)
     if engine == "processes" and workers is not None:
@@ -60,7 +58,7 @@ def command(
         from icestake.field.fitness import refuse_to_run
 
         refuse_to_run(loaded)
-        run_processes(loaded, out, speedup)
+        run_processes(loaded, out, speedup, resume=resume)
     click.echo(api.check(out).text())
     if unable := count_unable([out]):
         click.echo(f"\n{unable:,} stakes {UNABLE}", err=True)

@@ -38,6 +38,7 @@ from icestake.files import FINISHED_FILE, listed, write_whole
 from icestake.record.journal import recover
 from icestake.record.machines import FOLDER as REPORTS
 from icestake.record.parts import close_lists
+from icestake.record.reader import Record
 from icestake.storage.copies import DISKS, LOGS, disk_folder
 from icestake.storage.seal import sealed
 from icestake.storage.sqlite import disk_path
@@ -71,9 +72,14 @@ def run_processes(
     speedup: float | None = None,
     without: frozenset[str] = frozenset(),
     stake_module: str = STAKE_MODULE,
+    resume: bool = False,
 ) -> None:
-    """Runs all the stakes on this machine, at `speedup` simulated seconds a second or else as fast as it can."""
-    _run(Share(scenario, Path(out), speedup, without=without, stake_module=stake_module))
+    """Runs all the stakes on this machine, at `speedup` simulated seconds a second or else as fast as it can.
+
+    With `resume`, the run in `out` goes on where it stopped, at any speed-up. Its stakes restart on their disks.
+    """
+    is_resumed = resume and (Path(out) / RUN_FILE).exists()
+    _run(Share(scenario, Path(out), speedup, without=without, stake_module=stake_module, is_resumed=is_resumed))
 
 
 def run_host(
@@ -186,7 +192,10 @@ def _run(share: Share) -> None:
     _check(share)
     out, with_room.is_limited = share.out, False
     try:
-        share = replace(share, scenario=start_run(share.scenario, out, _details(share), rejoin=bool(share.hosts)))
+        share = replace(
+            share,
+            scenario=start_run(share.scenario, out, _details(share), rejoin=bool(share.hosts) or share.is_resumed),
+        )
         with sole_use(out), operator_log(out), signal_check() as check_signals, ExitStack() as locks:
             if (out / FINISHED_FILE).exists():
                 log.warning("this host has already finished the run in %s", out)
@@ -207,7 +216,9 @@ def _run(share: Share) -> None:
                 log.warning("the stakes' disks are in %s, and stay there", disks)
             roster = Roster((out, disks), share.index)
             saved_data.take_back(out, disks)
-            note_upgrade(out, (out / DISKS, disks), share.launch_s)
+            note_upgrade(
+                out, (out / DISKS, disks), (Record(out).last_t_s or 0.0) if share.is_resumed else share.launch_s
+            )
             collect_lost_parts(share, disks)
             seals = (out / REPORTS, disks / LOGS) if share.host_count > 1 else ()
             locks.enter_context(sealed(seals))
@@ -228,6 +239,8 @@ def _run(share: Share) -> None:
 
 def _details(share: Share) -> dict[str, object]:
     details: dict[str, object] = {"engine": "processes", "speedup": share.speedup}
+    if share.is_resumed:
+        details |= {"speedup": read_run(share.out).get("speedup"), "hosts": None}
     if share.without:
         details["without"] = sorted(share.without)
     if share.hosts:

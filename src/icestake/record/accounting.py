@@ -2,12 +2,12 @@
 
 A machine is accounted for by a record that has all that its writers counted, by its final dump, or by logs
 that are as long as it counted them. One machine may be unaccounted for if its logs are here, since another has
-whatever it acknowledged.
+whatever it acknowledged. Of machines that are lost for good, only an operator can end the doubt.
 """
 
 import math
 from collections import defaultdict
-from collections.abc import Container, Mapping, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from pathlib import Path
 
 from icestake.errors import noted_in
@@ -22,13 +22,15 @@ from icestake.storage.copies import Copies
 from icestake.storage.holdings import Holdings
 from icestake.storage.lives import LAUNCH_GRACE_S, Evidence, LoggedLife, Trace, lost_together, wholly_logged
 from icestake.storage.releases import Name, load_releases
-from icestake.storage.retirements import replaced_in_company, retired_alone
+from icestake.storage.retirements import replaced_in_company, retired, retired_alone
 from icestake.storage.seal import is_unfinished_copy
 from icestake.world.run_folder import CHECKPOINT_FOLDER, read_run
 from icestake.world.scenario import Scenario
 
 ACKS = ("acks",)
 _HOSTS_NAMED = 20
+
+Accepting = Callable[[set[str]], bool]  # whether the operator has accepted all these losses
 
 
 def traces_in(runs: Sequence[Path]) -> dict[Name, Trace]:
@@ -52,14 +54,14 @@ def recorded_lives(run: Path) -> dict[int, float]:
 
 
 def unaccounted(
-    holdings: Holdings, traces: Mapping[Name, Trace], scenario: Scenario, is_record_whole: bool
+    holdings: Holdings, traces: Mapping[Name, Trace], scenario: Scenario, is_record_whole: bool, are_accepted: Accepting
 ) -> list[str]:
     """Why readings may have been acknowledged that neither these holdings nor their folders' record show.
 
     The traces must have been read before the holdings, since hosts may be running.
     """
     if max(each.hosts for each in holdings.found) > 1:
-        return _of_hosts(holdings, traces, scenario.duration_s, is_record_whole)
+        return _of_hosts(holdings, traces, scenario.duration_s, is_record_whole, are_accepted)
     found, has_all = holdings.found, len(holdings.stakes) == len(scenario.stakes)
     if is_office(found[0].run):
         return [] if is_record_whole else ["the office's record is not whole"]
@@ -76,7 +78,9 @@ def unaccounted(
     return ["the record cannot say what the stakes had acknowledged, and their final disks are not all here"]
 
 
-def _of_hosts(holdings: Holdings, traces: Mapping[Name, Trace], end_s: float, is_record_whole: bool) -> list[str]:
+def _of_hosts(
+    holdings: Holdings, traces: Mapping[Name, Trace], end_s: float, is_record_whole: bool, are_accepted: Accepting
+) -> list[str]:
     runs, logged = [each.run for each in holdings.found], wholly_logged(holdings.lives)
     present, reported_s = set[int](), dict[Name, float]()
     for each in holdings.found:
@@ -90,9 +94,15 @@ def _of_hosts(holdings: Holdings, traces: Mapping[Name, Trace], end_s: float, is
         for life, last_s in _shown_lives(each.run).items() if has_record else ():
             reported_s[each.host, life] = max(last_s, reported_s.get((each.host, life), 0.0))
     absent = [host for host in range(max(each.hosts for each in holdings.found)) if host not in present]
-    if doubts := _absences(absent, logged, retired_alone(runs), _former_machines(holdings.found)):
+    handed_over, former = retired_alone(runs), _former_machines(holdings.found)
+    if _absences(absent, logged, handed_over, [host for host, _ in former]):
+        gone = retired(runs)
+        absent = [host for host in absent if not (host in gone and are_accepted({_machine(host, gone[host] - 1)}))]
+        former = [each for each in former if not are_accepted({_machine(*each)})]
+    if doubts := _absences(absent, logged, handed_over, [host for host, _ in former]):
         return doubts
-    if hosts := lost_together(Evidence(holdings.lives, traces, reported_s, end_s, *_launches(holdings, traces))):
+    evidence = Evidence(holdings.lives, traces, reported_s, end_s, *_launches(holdings, traces))
+    if hosts := lost_together(evidence, are_accepted):
         return [
             f"{_named(hosts)} fell silent together, and may have acknowledged readings that only they held. "
             "Their folders of that time are lost, or are not among these; a copy that was made before they "
@@ -147,13 +157,17 @@ def _reports(run: Path) -> list[dict]:
     return []
 
 
-def _former_machines(found: Sequence[Copies]) -> list[int]:
-    """The host of each replaced machine that may hold readings of its own, and whose folder is not among these."""
+def _machine(host: int, generation: int) -> str:
+    return f"machine {generation + 1} of host {host} is gone"
+
+
+def _former_machines(found: Sequence[Copies]) -> list[tuple[int, int]]:
+    """Each replaced machine that may hold readings of its own, and whose folder is not among these."""
     former = replaced_in_company([each.run for each in found])
     for each in found if former else ():
         with noted_in([]):
             former -= tenures(each.run) if each.has_disks else set()
-    return [host for host, _ in sorted(former)]
+    return sorted(former)
 
 
 def _absences(absent: list[int], logged: list[int], handed_over: Container[int], former: list[int]) -> list[str]:

@@ -18,6 +18,7 @@ from icestake.record.office_moment import at_one_moment
 from icestake.record.reader import Record
 from icestake.record.tables import SCHEMAS
 from icestake.record.whole import open_record
+from icestake.storage.accepted import note_accepted, read_accepted
 from icestake.storage.collected import read_collected
 from icestake.storage.copies import DISKS
 from icestake.storage.holdings import not_in, read_holdings
@@ -37,14 +38,19 @@ class Gathered(NamedTuple):
     notes: list[str]
     doubts: list[str]  # why confirmed readings may be missing
     survey: str
+    losses: frozenset[str] = frozenset()  # of machines, which the operator has yet to accept
 
 
-def gather(runs: Sequence[Path]) -> Gathered:
+def gather(runs: Sequence[Path], accepts_loss: bool = False) -> Gathered:
+    """If it `accepts_loss`, it notes in the folders that the machines which are lost by now leave no doubt."""
     runs = [run for run in runs if not _is_being_made(run)] or runs
-    return at_one_moment(runs, partial(_gather, runs))
+    found = at_one_moment(runs, partial(_gather, runs, accepts_loss))
+    if accepts_loss and found.losses:
+        note_accepted(runs, found.losses)
+    return found
 
 
-def _gather(runs: Sequence[Path]) -> Gathered:
+def _gather(runs: Sequence[Path], accepts_loss: bool) -> Gathered:
     refuse_other_runs(runs)
     scenario = load_run_scenario(runs[0])
     acks, in_record, damage = SCHEMAS["acks"].empty_table(), list[str](), list[str]()
@@ -74,7 +80,16 @@ def _gather(runs: Sequence[Path]) -> Gathered:
         notes.append(f"{len(logged):,} more rows, of source log, are readings that are now in the hosts' logs alone.")
     if strangers := pc.count_distinct(holdings.strangers["stake"]).as_py():
         notes.append(f"{strangers:,} disks are of stakes that {runs[0]}/scenario lacks; they go by their addresses.")
-    doubts = unaccounted(holdings, traces, scenario, not in_record)
+    accepted, met = read_accepted(runs), set[str]()
+
+    def are_accepted(losses: set[str]) -> bool:
+        met.update(losses)
+        return accepts_loss or losses <= accepted
+
+    doubts = unaccounted(holdings, traces, scenario, not in_record, are_accepted)
+    if waived := sorted(met if accepts_loss else met & accepted):
+        named = "; ".join(waived[:_MOST_NAMED]) + "; ..." * (len(waived) > _MOST_NAMED)
+        notes.append(f"An operator has accepted that what only lost machines held is missing: {named}.")
     if damage or holdings.problems:
         doubts.append("the files named above cannot be read whole")
     unheld = not_in(acks, pa.concat_tables([on_disks, collected, logged]))
@@ -82,14 +97,18 @@ def _gather(runs: Sequence[Path]) -> Gathered:
         unheld = unheld.filter(pc.invert(pc.is_in(unheld["reading"], on_disks["reading"].combine_chunks())))
     if lost := _count(unheld):
         doubts.append(f"{lost:,} acknowledged readings are on no disk that was read")
-    if not doubts and len(offers := open_offers(on_disks, [acks, collected, holdings.logged], holdings.found)):
+    if not (doubts or waived) and len(
+        offers := open_offers(on_disks, [acks, collected, holdings.logged], holdings.found)
+    ):
         on_disks = not_in(on_disks, offers)
         keys = ", ".join(map(repr, offers["reading"][:_MOST_NAMED].to_pylist())) + ", ..." * (len(offers) > _MOST_NAMED)
         notes.append(f"{len(offers):,} submissions that only one end had, and nobody confirmed, are left out: {keys}.")
     for key in keys_granted_twice([on_disks, collected, logged]):
         notes.append(f"The key {key!r} names more than one reading, as when all machines that knew it were lost.")
     counts = len(holdings.stakes), len(scenario.stakes)
-    return Gathered(on_disks, collected, logged, *counts, notes, doubts, scenario.designation)
+    return Gathered(
+        on_disks, collected, logged, *counts, notes, doubts, scenario.designation, frozenset(met - accepted)
+    )
 
 
 def _is_being_made(run: Path) -> bool:

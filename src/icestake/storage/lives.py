@@ -10,7 +10,7 @@ doubt only if they take in most machines: a host needs word of most, and leaves 
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from fractions import Fraction
 from itertools import groupby
@@ -87,9 +87,13 @@ class _Silence(NamedTuple):
     is_recorded: bool  # so only the copies that it kept for others are unaccounted for
     is_traced: bool = True  # or the host may not have run at all
 
+    @property
+    def name(self) -> str:
+        return f"host {self.host} was silent from {self.start_s:.3f} s"
 
-def lost_together(evidence: Evidence) -> list[int]:
-    """The hosts that may have had each other's only copies."""
+
+def lost_together(evidence: Evidence, are_accepted: Callable[[set[str]], bool] = lambda _: False) -> list[int]:
+    """The hosts that may have had each other's only copies, but for silences whose names the operator has accepted."""
     is_one_machine = len({life.machine for life in evidence.lives.values() if life.signed_bytes}) == 1
     hosts, lasting = set[int](), list[_Silence]()
     silences = sorted(_silences(evidence), key=lambda each: each.start_s)
@@ -97,11 +101,18 @@ def lost_together(evidence: Evidence) -> list[int]:
         lasting = [each for each in lasting if each.end_s > silence.start_s]
         for other in (each for each in lasting if each.is_traced or silence.is_traced):
             are_apart = is_one_machine or other.machine is None or other.machine != silence.machine
-            if are_apart and other.host != silence.host and not (other.is_recorded and silence.is_recorded):
+            is_doubt = are_apart and other.host != silence.host and not (other.is_recorded and silence.is_recorded)
+            if is_doubt and not are_accepted({other.name, silence.name}):
                 hosts |= {other.host, silence.host}
         lasting.append(silence)
     untraced = {each.host for each in silences if not each.is_traced}
-    return sorted(hosts | untraced if len(untraced) > 1 and _are_most(untraced, evidence) else hosts)
+    if (
+        len(untraced) > 1
+        and _are_most(untraced, evidence)
+        and not are_accepted({each.name for each in silences if not each.is_traced})
+    ):
+        hosts |= untraced
+    return sorted(hosts)
 
 
 def _are_most(hosts: set[int], evidence: Evidence) -> bool:

@@ -33,6 +33,12 @@ def retired_alone(runs: Sequence[Path]) -> set[int]:
     return {host for host, generation in alone if (host, generation + 1) not in changes}
 
 
+def retired(runs: Sequence[Path]) -> dict[int, int]:
+    """The generation of each retirement that stands, by its host."""
+    latest = {host: (generation, is_retired) for (host, generation), is_retired in _changes(runs, "changes").items()}
+    return {host: generation for host, (generation, is_retired) in latest.items() if is_retired}
+
+
 def replaced_in_company(runs: Sequence[Path]) -> set[tuple[int, int]]:
     """The former machines that may have acknowledged readings with other silent ones, unknown to their replacements.
 

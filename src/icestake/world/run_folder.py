@@ -69,7 +69,9 @@ def start_run(scenario: Scenario, out: Path, details: dict[str, Any], rejoin: bo
             f"begun with, as in {out / RUN_FILE}; for a new run, choose another --out"
         )
     if not rejoin and (taken := [part for part in (*_PARTS, _MANIFEST) if (out / part).exists()]):
-        raise UserError(f"{out} already holds a run ({taken[0]} is there); choose another --out")
+        raise UserError(
+            f"{out} already holds a run ({taken[0]} is there); choose another --out, or add --resume to go on with it"
+        )
     try:
         (out / SCENARIO_FOLDER).mkdir(parents=True, exist_ok=True)
         (out / REGISTER_FOLDER).mkdir(exist_ok=True)

@@ -62,7 +62,7 @@ def _needs(share: Share) -> Iterator[Need]:
     with suppress(OSError):
         used, _, most = map(int, Path("/proc/sys/fs/file-nr").read_text().split())
         yield Need("open files", stakes * _FILES_PER_STAKE, most - used, "", "see fs.file-max")
-    if share.start_at is None or not (share.out / "estimates").exists():  # else it is rejoining, with part written
+    if not ((share.start_at or share.is_resumed) and (share.out / "estimates").exists()):  # else part is written
         yield from _disk_needs(share)
 
 

@@ -57,7 +57,7 @@ class Pace:
 
     def start(self, now_s: float) -> None:
         if self._start_at is None:
-            self._start_at = now_s
+            self._start_at = now_s - self.next_step * self._slot_s
         elif 0 < (lag_steps := self._position(now_s) - self.next_step) <= _MOST_LAG_ROUNDS[1] * SLOTS:
             self._start_lag_steps = lag_steps
         self._seen_s = now_s

@@ -38,6 +38,7 @@ class Share:
     secret: bytes = field(default=b"", repr=False)
     address: Address | None = None  # of a machine that takes the place of the listed one
     spares: Sequence[Address] = ()  # if there are any, a host runs its stakes only while it holds a lease
+    is_resumed: bool = False  # a run on one machine that goes on where it stopped
 
     @property
     def host_count(self) -> int:
@@ -60,7 +61,8 @@ class Share:
 
     @property
     def is_rejoining(self) -> bool:
-        return bool(self.address) or (self.start_at is not None and self.launched_at > self.start_at)
+        is_late = self.start_at is not None and self.launched_at > self.start_at
+        return bool(self.address) or is_late or self.is_resumed
 
     @property
     def is_first_launch(self) -> bool:
