@@ -6,7 +6,7 @@ from icestake.engines.host.control import collect
 def test_a_host_is_unreached_only_after_it_has_been_asked_in_vain_for_some_seconds(monkeypatch):
     now_s, replies = [0.0], []
     monkeypatch.setattr(collect, "time", SimpleNamespace(monotonic=lambda: sum(now_s)))
-    network = SimpleNamespace(handlers={}, retired=(), send=lambda *_: None)
+    network = SimpleNamespace(handlers={}, retired=(), send=lambda *_: None, life=1, clock=float)
     share = SimpleNamespace(host_count=2, index=0, emulators=1)
     dispatch = collect.Dispatch(share, network, lambda *_: None, lambda: True, lambda: True)
     dispatch.collect(1, replies.append)

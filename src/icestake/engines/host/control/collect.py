@@ -10,19 +10,21 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 
 from icestake.engines.host.client import Message
 from icestake.engines.host.control.calls import Calls
 from icestake.engines.host.share import Share
 from icestake.engines.host.transport.network import Network
 from icestake.engines.host.transport.packets import Kind
+from icestake.engines.host.transport.rpc import Call, Reply, Rpc
 from icestake.errors import LaterError
 
 log = logging.getLogger(__name__)
 
 COUNTS = ("stakes", "readings", "absent", "failed")
 _CALL = struct.Struct("<Q")
-_REPORT = struct.Struct("<Q?4Q")  # the call, whether this host has finished it, and `COUNTS`
+_REPORT = struct.Struct("<?4Q")  # whether this host has finished the call, and `COUNTS`
 _SILENT_S = 5.0
 _REPEAT_S = 1.0  # a client that is running repeats its request sooner
 _MOST_CALLS = 4096
@@ -48,6 +50,7 @@ class _Call:
     asked_s: float = 0.0  # when the client last did
     asking_s: float = 0.0  # for how long in all. Nobody asks the other hosts while it, or this host, is paused
     heard_s: dict[int, float] = field(default_factory=dict)  # on that scale, of the other hosts that have not finished
+    poll: Call | None = None  # of those
     others: Counter[str] = field(default_factory=Counter)
 
 
@@ -62,24 +65,24 @@ class Dispatch:
     ) -> None:
         """`is_whole` says whether the stakes are known to have back all that a lost disk may have taken."""
         self._is_whole = is_whole
-        self._share, self._network, self._send, self._is_open = share, network, send, is_open
+        self._share, self._send, self._is_open = share, send, is_open
         self._calls = Calls(_MOST_CALLS, "collections", lambda: _Call(self._next))
         self._current, self._next = _Visit(emulators=0), _Visit()
-        if network:
-            network.handlers |= {Kind.COLLECT: self._asked, Kind.COLLECTED: self._answered}
+        self._rpc = network and Rpc(network, Kind.COLLECT, self._asked)
 
     def collect(self, number: int, reply: Callable[[Message], None]) -> None:
         is_new, call = not self._calls.get(number), self._calls.asked(number)
         if is_new:
             others = set(range(self._share.host_count)) - {self._share.index}
             call.heard_s = dict.fromkeys(others, 0.0)
+            if self._rpc:
+                call.poll = self._rpc.call(others, _CALL.pack(number))
+                call.poll.on_answer = partial(self._answered, number)
         else:
             call.asking_s += min(time.monotonic() - call.asked_s, _REPEAT_S)
         call.asked_s = time.monotonic()
-        if self._network:
-            call.heard_s = {host: at_s for host, at_s in call.heard_s.items() if host not in self._network.retired}
-            for host in call.heard_s:
-                self._network.send(host, Kind.COLLECT, _CALL.pack(number))
+        if call.poll:
+            call.heard_s = {host: call.heard_s[host] for host in call.poll.ask()}
         self._start(number, lambda: reply(self._outcome(call)))
 
     def collected(self, counts: dict[str, int]) -> None:
@@ -117,27 +120,26 @@ class Dispatch:
         unreached = {"unreached": len(silent), "first_unreached": silent[:_MOST_NAMED]}
         return {"done": {name: counts[name] for name in COUNTS} | unreached}
 
-    def _asked(self, host: int, body: bytes) -> None:
+    def _asked(self, host: int, body: bytes, reply: Reply) -> None:
         (number,) = _CALL.unpack(body)
-        network = self._network
-        assert network
 
         def report() -> None:
             visit = call.visit if (call := self._calls.get(number)) else self._next
             counts = (visit.counts[name] for name in COUNTS)
-            network.send(host, Kind.COLLECTED, _REPORT.pack(number, visit.emulators == 0, *counts))
+            reply(_REPORT.pack(visit.emulators == 0, *counts))
 
         try:
             self._start(number, report)
         except LaterError:
             report()
 
-    def _answered(self, host: int, body: bytes) -> None:
-        number, is_finished, *counts = _REPORT.unpack(body)
-        if (call := self._calls.get(number)) and host in call.heard_s:
+    def _answered(self, number: int, host: int, body: bytes) -> None:
+        is_finished, *counts = _REPORT.unpack(body)
+        if (call := self._calls.get(number)) and call.poll:
             call.heard_s[host] = call.asking_s
             if is_finished:
                 del call.heard_s[host]
+                call.poll.awaited.remove(host)
                 call.others.update(dict(zip(COUNTS, counts, strict=True)))
                 if not call.heard_s:
                     call.report()

@@ -6,9 +6,8 @@ A silent host may only be cut off, and still run. So its stakes are started else
 it is off.
 """
 
-import struct
 from collections.abc import Callable, Collection, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from icestake.engines.host.addresses import Address, group
 from icestake.engines.host.client import Message
@@ -18,18 +17,18 @@ from icestake.engines.host.transport.majority import Majority, is_majority
 from icestake.engines.host.transport.network import Network
 from icestake.engines.host.transport.packets import Kind
 from icestake.engines.host.transport.roster import Change, Members
+from icestake.engines.host.transport.rpc import Call, Reply, Rpc
 from icestake.errors import LaterError, UserError
 
 ROLL_CALL_S = 3.0  # how long the named hosts must stay silent
 _IN_FLIGHT_S = 1.0  # the last packets of a host that has just died may be read this late
-_CALL = struct.Struct("<Q")
 _MOST_CALLS, _MOST_NAMED = 64, 20
 
 
 @dataclass
 class _Call:
     begun_s: float
-    settled: dict[int, int] = field(default_factory=dict)  # the digest of the roster under which each host said so
+    poll: tuple[int, Call] | None = None  # of all other hosts, under the roster of this digest
     has_stood: bool = False  # what it asks for has been in the roster
 
 
@@ -38,7 +37,8 @@ class Membership:
         """`has_spread` says whether this host has made up the copies."""
         self._network, self._majority, self._keys, self._has_spread = network, majority, keys, has_spread
         self._calls = Calls(_MOST_CALLS, "changes of its hosts", lambda: _Call(network.clock()))
-        network.handlers |= {Kind.SETTLING: self._asked, Kind.SETTLED: self._answered, Kind.UNBLOCK: self._unblocked}
+        self._settling = Rpc(network, Kind.SETTLING, self._asked)
+        self._unblocking = Rpc(network, Kind.UNBLOCK, self._unblocked)
 
     def retire(self, number: int, hosts: Collection[int], are_off: bool) -> Message:
         """`are_off` is the operator's word that the machines will not run again."""
@@ -51,7 +51,7 @@ class Membership:
             if not network.retire(gone):
                 return {"waiting": "this host cannot write to its disks; no host is retired yet"}
         call.has_stood = True
-        if busy := self._ask_the_busy(number, Kind.SETTLING) + [network.index] * (not self._is_settled()):
+        if busy := self._ask_the_busy(number, self._settling) + [network.index] * (not self._is_settled()):
             if self._keys.is_blocked:
                 raise LaterError(
                     "the retirement stands, but hosts that are retired or have lost their disks may have had the only "
@@ -63,7 +63,7 @@ class Membership:
 
     def unblock(self, number: int) -> Message:
         self._keys.accept_loss()
-        if busy := self._ask_the_busy(number, Kind.UNBLOCK) + [self._network.index] * (not self._keys.is_caught_up):
+        if busy := self._ask_the_busy(number, self._unblocking) + [self._network.index] * (not self._keys.is_caught_up):
             return {"waiting": f"host {_named(busy)} does not answer, or waits for one that does not"}
         return {"done": {}}
 
@@ -93,14 +93,12 @@ class Membership:
             raise UserError(f"there is no host {min(strangers)}: the hosts are numbered from 0 to {count - 1}")
         return self._calls.asked(number)
 
-    def _ask_the_busy(self, number: int, kind: Kind) -> list[int]:
+    def _ask_the_busy(self, number: int, rpc: Rpc) -> list[int]:
         """Returns the other hosts that have yet to answer this call."""
-        network, settled = self._network, self._calls.asked(number).settled
-        others = set(range(len(network.hosts))) - network.retired - {network.index}
-        busy = [host for host in others if settled.get(host) != network.members.digest]
-        for host in busy:
-            network.send(host, kind, _CALL.pack(number))
-        return busy
+        network, call = self._network, self._calls.asked(number)
+        if not call.poll or call.poll[0] != network.members.digest:
+            call.poll = network.members.digest, rpc.call(set(range(len(network.hosts))) - {network.index})
+        return list(call.poll[1].ask())
 
     def _rack_of(self, address: Address) -> str:
         racks = {each.name: each.rack for each in self._network.hosts}
@@ -172,18 +170,14 @@ class Membership:
         is_agreed = self._majority.has_outwaited and roster.agreed == roster.changes
         return is_agreed and self._keys.is_caught_up and self._has_spread()
 
-    def _unblocked(self, host: int, body: bytes) -> None:
+    def _unblocked(self, host: int, _: bytes, reply: Reply) -> None:
         self._keys.accept_loss()
         if self._keys.is_caught_up:
-            self._network.send(host, Kind.SETTLED, body)
+            reply(b"")
 
-    def _asked(self, host: int, body: bytes) -> None:
+    def _asked(self, host: int, _: bytes, reply: Reply) -> None:
         if self._is_settled():
-            self._network.send(host, Kind.SETTLED, body)
-
-    def _answered(self, host: int, body: bytes) -> None:
-        if call := self._calls.get(_CALL.unpack(body)[0]):
-            call.settled[host] = self._network.members.digest
+            reply(b"")
 
 
 def _named(hosts: Collection[int]) -> str:

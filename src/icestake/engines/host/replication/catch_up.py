@@ -1,13 +1,12 @@
 """Whether a host that has rejoined has its readings back: each machine that may keep its logs must say that it has."""
 
-import struct
 import time
 from collections.abc import Callable, Iterable
 
 from icestake.engines.host.transport.network import Network
 from icestake.engines.host.transport.packets import Kind
+from icestake.engines.host.transport.rpc import Reply, Rpc
 
-_LIFE = struct.Struct("<Q")  # of the host that asks
 _ASK_EVERY_S = 0.2
 _PATIENCE_S = 5.0
 
@@ -24,12 +23,12 @@ class CatchUp:
 
         Any host may have stood in for the `keepers`. One that did keeps sending to this one, and is then asked too.
         """
-        self.awaited = set(keepers)
-        self.askers: set[tuple[int, bytes]] = set()  # the other hosts that have returned, with their lives
+        self._call = Rpc(network, Kind.OWING, self._asked).call(keepers)
+        self.awaited = self._call.awaited
+        self.askers: set[tuple[int, int]] = set()  # the other hosts that have returned, with their lives
         self._network, self._owes, self._clock = network, owes, clock
         self._is_returning, self._asked_hosts = bool(self.awaited), set(self.awaited)
-        self._moved_s = self._due_s = self._clock()
-        network.handlers |= {Kind.OWING: self._asked, Kind.REPAID: self._answered}
+        self._moved_s = self._clock()
 
     @property
     def is_worth_waiting_for(self) -> bool:
@@ -44,17 +43,9 @@ class CatchUp:
             heard = {host for host in self._network.watched - self._asked_hosts if self._network.life_of(host)}
             self.awaited |= heard
             self._asked_hosts |= heard
-            self.awaited -= self._network.retired
-        if self.awaited and (now_s := self._clock()) >= self._due_s:
-            self._due_s = now_s + _ASK_EVERY_S
-            for host in self.awaited:
-                self._network.send(host, Kind.OWING, _LIFE.pack(self._network.life))
+        self._call.ask(_ASK_EVERY_S)
 
-    def _asked(self, host: int, body: bytes) -> None:
-        self.askers.add((host, body))
+    def _asked(self, host: int, _: bytes, reply: Reply) -> None:
+        self.askers.add((host, self._network.life_of(host)))
         if not self._owes(host):
-            self._network.send(host, Kind.REPAID, body)
-
-    def _answered(self, host: int, body: bytes) -> None:
-        if _LIFE.unpack(body)[0] == self._network.life:
-            self.awaited.discard(host)
+            reply(b"")

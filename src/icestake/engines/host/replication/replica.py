@@ -19,6 +19,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Container, Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -37,6 +38,7 @@ from icestake.engines.host.replication.transfer import (
 )
 from icestake.engines.host.transport.network import Network
 from icestake.engines.host.transport.packets import Kind
+from icestake.engines.host.transport.rpc import Call, Reply, Rpc
 from icestake.storage import ack_log
 from icestake.storage.ack_log import Ack, AckLog, OwnLog
 from icestake.storage.releases import Name, Span, joined
@@ -50,7 +52,7 @@ _FIRST_LOTS, _LATER_LOTS = 16, 2  # of that size go back to the stakes: before t
 _SILENT_BEATS = 5
 _UNREACHABLE_S = 10.0  # until then a silent host may only have stalled, and acknowledgements wait for it
 _FREE_STAND_INS, _MOST_BACKOFF_S = 4, 60.0  # each one beyond those puts off the next by another such silence
-_SPARE_S = 10.0  # a copy that nobody has offered for so long may be spare
+_SURPLUS_S = 10.0  # a copy that nobody has offered for so long may be surplus
 _WANT_AGAIN_S = 0.25
 _MENDING_S = 2.0  # after this long a gap may be in every copy, and is asked for less often
 
@@ -78,7 +80,7 @@ class _Idle(NamedTuple):
     """A copy of another host's log, since it was last offered or asked about."""
 
     since_s: float
-    question: bytes = b""  # that a `DROP` must repeat
+    call: Call | None = None  # to the log's own host, whose answer lets it go
 
 
 class Mirror:
@@ -145,7 +147,7 @@ class Mirror:
         self._keepers_of(network.index)
         network.handlers |= {Kind.OFFER: self._offered, Kind.HAVE: self._has}
         network.handlers |= {Kind.GAP: self._told_of_gap, Kind.WANT: self._wanted}
-        network.handlers |= {Kind.SPARE: self._asked_if_spare, Kind.DROP: self._told_to_drop}
+        self._surplus = Rpc(network, Kind.SURPLUS, self._asked_if_surplus)
         network.on_new_life, network.needed_for_copies = self._forget, self._needed
 
     @property
@@ -338,7 +340,7 @@ class Mirror:
     def _look_after_logs(self) -> None:
         if self._clock() >= self._look_s:
             self._look_s = self._clock() + _LOOK_EVERY_S
-            self._ask_if_spare()
+            self._ask_if_surplus()
             try:
                 for held in self._logs.values():
                     held.keep_in_place()
@@ -347,17 +349,18 @@ class Mirror:
                 self._looks = self._read_through()
                 self._fail(error)
 
-    def _ask_if_spare(self) -> None:
+    def _ask_if_surplus(self) -> None:
         network, now_s = self._network, self._clock()
         for name, held in self._logs.items():
-            if held.host != network.index and now_s - self._idle.setdefault(name, _Idle(now_s)).since_s >= _SPARE_S:
+            if held.host != network.index and now_s - self._idle.setdefault(name, _Idle(now_s)).since_s >= _SURPLUS_S:
                 usual = Keepers(network.hosts, held.host, held.host, network.retired).usual
-                self._idle[name] = _Idle(now_s, SPAN.pack(*name, held.size, round(now_s - self._started_s)))
+                self._idle[name] = _Idle(now_s, call := self._surplus.call([held.host], PLACE.pack(*name, held.size)))
+                call.on_answer = partial(self._told_to_drop, name, now_s)
                 if network.index not in usual and self._is_heard(held.host):
-                    network.send(held.host, Kind.SPARE, self._idle[name].question)
+                    call.ask()
 
-    def _asked_if_spare(self, host: int, body: bytes) -> None:
-        owner, life, size, _ = SPAN.unpack(body)
+    def _asked_if_surplus(self, host: int, body: bytes, reply: Reply) -> None:
+        owner, life, size = PLACE.unpack(body)
         if owner != self._network.index or not (held := self._logs.get(name := (owner, life))) or held.gaps:
             return
         usual = self._keepers_of(owner).usual
@@ -367,11 +370,11 @@ class Mirror:
         )
         if host not in usual and all(map(self._is_fit, usual)) and min(sizes) >= size:
             self._streams.pop((host, name), None)
-            self._network.send(host, Kind.DROP, body)
+            reply(b"")
 
-    def _told_to_drop(self, host: int, body: bytes) -> None:
-        name = SPAN.unpack(body)[:2]
-        if name in self._idle and self._idle[name].question == body and name not in self._lent:
+    def _told_to_drop(self, name: Name, asked_s: float, host: int, _: bytes) -> None:
+        """Not if it has been offered since, for its sender then counts on it."""
+        if (idle := self._idle.get(name)) and idle.call and idle.since_s == asked_s and name not in self._lent:
             try:
                 self._logs[name].delete()
             except OSError as error:

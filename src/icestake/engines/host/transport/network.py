@@ -42,11 +42,9 @@ _FOR_CLIENTS = (
     Kind.CLAIM,
     Kind.VOTE,
     Kind.COLLECT,
-    Kind.COLLECTED,
     Kind.RECALL,
     Kind.WINNERS,
     Kind.OWING,
-    Kind.REPAID,
     Kind.WANT,
     Kind.PING,
     Kind.PONG,
@@ -55,13 +53,13 @@ _FOR_CLIENTS = (
     Kind.GOSSIP,
     Kind.RUMOURS,
     Kind.SETTLING,
-    Kind.SETTLED,
     Kind.UNBLOCK,
 )
 # These mean nothing to a host with another roster, since other machines then speak for the keys.
 _GOSSIP = Kind.GOSSIP, Kind.RUMOURS
-_WITHIN_A_ROSTER = *_GOSSIP, Kind.CLAIM, Kind.VOTE, Kind.RECALL, Kind.WINNERS, Kind.SETTLING, Kind.SETTLED
+_WITHIN_A_ROSTER = *_GOSSIP, Kind.CLAIM, Kind.VOTE, Kind.RECALL, Kind.WINNERS, Kind.SETTLING, Kind.UNBLOCK
 _TO_ANY_HOST = *_GOSSIP, Kind.PING, Kind.PONG  # so it is no sign of a move that the receiver has not been heard
+_KINDS = frozenset(Kind)
 _WINDOW = 4096  # packets by which one may be overtaken
 _TELL_EVERY_S = 0.2
 _REVIEW_EVERY_S, _UNNEEDED_S = 0.5, 10.0
@@ -316,7 +314,7 @@ class Network:
             if packet and packet[:2] == (Kind.STANDBY, packets.STANDBY):
                 self.on_spare(packet, source)
                 continue
-            if not packet or packet.sender >= len(self.hosts) or packet.kind >= len(Kind):
+            if not packet or packet.sender >= len(self.hosts) or packet.kind not in _KINDS:
                 self._counts["packets_foreign"] += 1
                 self._note_stranger(*source)
                 continue
