@@ -397,6 +397,7 @@ def test_hosts_go_on_with_a_run_that_began_without_a_scale_only_once_their_scena
         answer(hosts.runs[0], "s0")
         answer(hosts.runs[1], "s4")
         refuse_other_runs(hosts.runs)
+        client.unblock(hosts.runs[0])  # if the refusal took over 10 s, both count as having lost their disks
         client.submit(hosts.runs[0], "s5", "s6", 40.0, "tape", 120)
 
 
