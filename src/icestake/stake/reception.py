@@ -8,6 +8,7 @@ from icestake.stake.bp.censor import Censor
 from icestake.stake.integrity.displacement import DisplacementMonitor
 from icestake.stake.integrity.isolation import IsolationMonitor
 from icestake.stake.ledger.ledger import Ledger
+from icestake.stake.ledger.records import age_s
 from icestake.stake.model import Model
 from icestake.stake.radio import wire
 from icestake.stake.radio.neighbours import MODES, Neighbours, Peer
@@ -17,6 +18,7 @@ from icestake.stake.schedule.speaker import RESUMING_ROUNDS
 from icestake.stake.schedule.stride import Stride
 
 MARGIN_ROUNDS = 15  # a neighbour that is back may also have lost every copy of a record from just before it left
+NEW_ROUNDS = 3  # a stranger that booted so lately may have a crew beside it
 REPEAT_ROUNDS = 4  # however many neighbours come back at once, records are said again at most this often
 _OF_ANCHORS = wire.BEACONS, wire.TIE_POINT, wire.BASELINES
 
@@ -80,7 +82,8 @@ class Reception:
                 if peer is None:
                     continue
                 peer.stamp = stamp or peer.stamp
-                has_newcomer |= not peer.readings and 0 < message.tick <= wire.ALL_TICKS  # its time is unproven
+                is_young = bool(stamp) and age_s(stamp, now_s, self._round_s) < NEW_ROUNDS * self._round_s
+                has_newcomer |= is_young and not peer.readings
             if is_new_life:
                 self.missed = 0
             if altitude != peer.altitude:
