@@ -60,6 +60,6 @@ On a later tree the cut ran to its end: 99.6% were usable 90 rounds after the st
 On 600 stakes with `frostmark-field`'s hardware, a storm and a lossy fringe, 98.5% were usable at the end with two handhelds and two gateways, and 97.3% without. The open shares were 0.878 and 0.868, and no stake restarted. **Those handhelds showed no ground at all.** That survey is short of bytes in most rounds, so the lease's pulses take what is left.
 
 **Answers to ranging are outside the table.** They count as the survey's, and take up to half of the bucket at each wake. When stakes began to watch three links in place of one, the hubs of a crowd of 100 had no bytes left to speak, the news stopped, and 13% were usable.
-Crowds whose answers have a cost now watch one link again, and that survey ends with all usable. Holding answers to a quarter of the refill while a frame waits gave 87%, and was dropped. The hubs are still silent for over 12 rounds at a time, so a scheduler should give beacons a row above answers.
+Crowds whose answers have a cost now watch one link again, and that survey ends with all usable. Holding answers to a quarter of the refill while a frame waits gave 87%, and was dropped. The hubs are still silent for over 12 rounds at a time, which had [another cause](a-storm-of-answers.md). [One table of priorities](one-table-of-priorities.md) has since replaced these claims.
 
 **Tests.** `test_shares.py` has the guarantees as properties. `test_crowded_air.py` makes every pulse urgent, which brings the relays' storm to 100 stakes. Without shares, a tenth of its estimates are 88 minutes old.
