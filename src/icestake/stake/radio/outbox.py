@@ -138,8 +138,8 @@ class Outbox:
         is_owed = _STARVED_ROUNDS < self._repeated > self.round - _STARVED_ROUNDS
         if not step or is_owed or any(_RANK[item.kind] < 0 for item in news):
             return []
-        unsent = (item for item in news if not item.sends and item not in step)
-        first = [item for item in unsent if item.kind == wire.BEACONS or self.round - item.due >= _STARVED_ROUNDS]
+        starved = [item for item in news if self.round - item.due >= _STARVED_ROUNDS and item not in step]
+        first = [item for item in news if (item.kind == wire.BEACONS and not item.sends) or item in starved]
         return [*first, *step, *(item for item in news if item not in step and item not in first)]
 
     def _urgency(self, item: Item) -> float:
