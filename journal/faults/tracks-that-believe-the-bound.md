@@ -1,8 +1,8 @@
 # Tracks that believe the bound, and jumps that pass for a speed
 
-Entry: R44
+Entry: new; narrows R44
 
-[What is left of R44](../project/regions-that-nothing-can-check.md#ice-that-outruns-its-bound-r44) is a stake that is switched off.
+[What is left of R44](../project/regions-that-nothing-can-check.md#ice-that-outruns-its-bound-r44) is mainly a stake that is switched off.
 
 ## Running stakes lagged
 
@@ -23,12 +23,15 @@ These are the worst rounds' coverages of 24 stakes with slow GPS errors, which w
 
 The first form ended too soon: one receiver's finding raises its neighbours' bound, but not their filters'.
 
+After other changes had drawn these runs again, the first and third held without the allowance too. So I ran four seeds at 40 m a day: 1, 0.50, 0.54 and 0.25 without it, and 1, 0.875, 0.96 and 1 with it.
+**The second still breaks `honest`,** by one stake of 24. I did not trace that.
+
 ## A gap passed for fast ice
 
 A gap of 3 m carried four receivers along. Each rightly refused to call its own step a speed, but only for a *finding*. A *suspicion* was never held against a jump, and three suspicions second each other.
 One stake then restarted, and kept the raised bound for the longest window of 256 fixes, whatever the speed. Handhelds were blank for those two days.
 
-- A line that a jump beats by six variances of a fix is no suspicion either.
+- A line that a jump beats by six variances of a fix is no suspicion either. Of 40 steps of 3 m, that leaves one suspected, where six were.
 - An inherited finding stands for as many fixes as its own speed would need to show again: two hours at 60 m a day.
 
 Each would have ended that case. With both, its handheld shows ground again, which uncovered a late bar that the blank map had hidden.

@@ -1,6 +1,8 @@
 # Regions that nothing can check
 
-Entry: R1, R2, R4, R6, R7, R9, R16, R17, R44
+Entry: R2
+
+Narrowed or argued, and not yet settled: R1, R4, R6, R7, R9, R16, R17, R44
 
 [A second reading](../checking/a-second-reading-of-the-tests-after-0.10.0.md) left these rows open, since refusing or closing would be a design. This entry fixes the part of each that a design can reach, and argues the rest.
 **The arguments have had no second reader yet.** Until they have, their cases stay in the known issues.
@@ -73,7 +75,7 @@ Closing on the first missed heartbeat would close ordinary ground, where 10 to 3
 
 ## Ice that outruns its bound (R44)
 
-Running stakes and silent ones [now hold](../faults/tracks-that-believe-the-bound.md). A stake that is switched off cannot amend its last row.
+Running stakes [now allow for their lag](../faults/tracks-that-believe-the-bound.md), though one survey of four still misses narrowly at 13 times the bound. A stake that is switched off cannot amend its last row.
 Take a survey within its bound, and let a surge beyond it begin as the stake goes off. Its inputs are the same, so its last row is too. Only growing every row at the speed of the fastest glacier would hold both, and then no stated bound has any use.
 
 Ice that is too fast from the first day is not that case: rows of the first three hours could grow by the speed that the fixes leave open. Handhelds and the office carry rows for an hour or more, so that would close their maps at the start of every survey on slow ice. I did not build it.

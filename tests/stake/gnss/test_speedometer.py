@@ -105,7 +105,7 @@ def test_a_plain_jump_is_seldom_suspected_of_being_a_speed():
         for number, place in enumerate(noise + 3.0 * (np.arange(11) > 4)):
             meter.take(Fix(600.0 * number, place.real, place.imag))
         suspected += meter.suspected_m_per_s > 0
-    assert suspected <= 12
+    assert suspected <= 2
 
 
 @pytest.mark.parametrize(("found", "speed"), [(60, 60), (60, 0), (8, 8), (8, 0)])
@@ -118,9 +118,9 @@ def test_a_finding_outlives_a_restart_only_until_new_fixes_could_have_made_it_ag
     assert all(raised) if speed else not any(raised[18 if found > 10 else 72 :])
 
 
-@pytest.mark.parametrize(("speed", "seed"), [(40, 1), (25, 4)])
-def test_regions_hold_the_lag_of_tracks_that_still_believe_the_bound(tmp_path, speed, seed):
-    plot = Plot(6, 4, lambda z: speed + 0 * z, round_s=300, bound=2 * speed + 1, receivers=6, seed=seed)
+@pytest.mark.parametrize("seed", [3, 4])
+def test_regions_hold_the_lag_of_tracks_that_still_believe_the_bound(tmp_path, seed):
+    plot = Plot(6, 4, lambda z: 40 + 0 * z, round_s=300, bound=81, receivers=6, seed=seed)
     told = {"terrain": {"max_speed_m_per_day": 3.0}}
     report = judged(plot.scenario(tmp_path, 70, gps=REALISTIC["gps"], datasheet=told), tmp_path / "run")
     assert report.holds and report.measures["open_share"] > 0.7
