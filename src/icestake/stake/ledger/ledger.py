@@ -57,7 +57,7 @@ class Ledger:
         self.copies = Copies(own_address, self.senders, self.load, means, round_s, now_s)
         self.admission = Admission(self.load, self.senders, means, round_s)
         self.overhearer = Overhearer(own_address)
-        self._retelling = Retelling(own_address, round_s, means.round_bytes, now_s)
+        self._retelling = Retelling(own_address, round_s, now_s)
         self._roll_call = RollCall(self.senders, round_s, means.is_slow, means.is_cramped)
         self._rota = Rota(own_address, self.senders, round_s, now_s)
         self._own, self._tag = own_address, wire.tag(own_address)
@@ -209,7 +209,8 @@ class Ledger:
             self._has_met = True
         if now_s >= self._retelling.due_s(self.admission.is_busy) and not self.backlog:
             readings, relays = self._retelling.release(self.load.census)
-            self._attempt(lambda exchange: exchange.spares.retell(readings, relays, now_s))
+            if not (self.means.is_scarce or self.load.delivery.is_poor):  # there it would starve the beacons
+                self._attempt(lambda exchange: exchange.spares.retell(readings, relays, now_s))
         if self._has_met:
             self._has_met = False
             self.overhearer.choose(self.senders.heard_s, now_s - MISSING_ROUNDS * self._round_s)

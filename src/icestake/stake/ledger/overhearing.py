@@ -18,8 +18,7 @@ from icestake.stake.ports import ADDRESS_BYTES, Reading
 FOLLOWED = 12  # senders that a stake overhears, and so about the most bystanders that keep one reading
 MOST_AWAITED = 64  # offers whose answers a bystander listens for: several for each sender that it follows
 THIN = 6  # a stake that hears fewer others has all its readings passed on by them
-RETELL_ROUNDS = 3, 45  # that readings wait for others to share their frame; and while the stake seeks its place ...
-SEEKING_BYTES = 6000  # ... or until it could have sent so many, which finding a place takes
+RETELL_ROUNDS = 3, 45  # that readings wait for others to share their frame; and while the stake seeks its place
 _RING = 256**ADDRESS_BYTES
 _UNSETTLED = Cargo.OFFER, Cargo.REOFFER, Cargo.ECHO, Cargo.PROMPT_ECHO
 
@@ -71,9 +70,8 @@ class Overhearer:
 class Retelling:
     """Has each new reading kept round both ends of its link. See journal/readings/both-ends-neighbours-keep-it.md."""
 
-    def __init__(self, own_address: int, round_s: float, round_bytes: float, now_s: float) -> None:
+    def __init__(self, own_address: int, round_s: float, now_s: float) -> None:
         self._own, self._round_s, self._booted_s = own_address, round_s, now_s
-        self._rounds = RETELL_ROUNDS[0], max(RETELL_ROUNDS[1], SEEKING_BYTES / round_bytes)
         self._readings: list[Reading] = []
         self._since_s = math.inf
 
@@ -84,7 +82,7 @@ class Retelling:
             self._since_s = min(self._since_s, now_s)
 
     def due_s(self, is_busy: bool) -> float:
-        return self._since_s + self._rounds[is_busy] * self._round_s
+        return self._since_s + RETELL_ROUNDS[is_busy] * self._round_s
 
     def release(self, census: int) -> tuple[list[Reading], int]:
         """What to say, and how often it is to be passed on. In a crowd, the asker's dozen followers are enough."""
