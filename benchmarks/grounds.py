@@ -21,6 +21,7 @@ from icestake.world.builtin.scenarios import (
     ROUND_S,
     demo,
     frostmark,
+    frostmark_field,
     storm,
     storm_fault,
 )
@@ -203,6 +204,19 @@ def colliding_crowd(seed: int, *_: object) -> Survey:
     return survey(Layout(400, 6, seed, clusters=(150,)), 120, radio={"collisions": True})
 
 
+def _on_field_hardware(made: Survey, rounds: int) -> Survey:
+    """`frostmark-field`'s radios, receivers and speed bound, with no faults."""
+    field = frostmark_field(1, small=True).settings
+    hardware = {key: field[key] for key in ("radio", "ranging", "gps", "terrain")}
+    calm = {key: value for key, value in made.settings.items() if key != "fault"}
+    return replace(made, settings=calm | hardware | {"duration_s": rounds * ROUND_S})
+
+
+def field_net(seed: int, *_: object) -> Survey:
+    """One of `frostmark-field`'s strain nets, across a valley of 500 other stakes."""
+    return _on_field_hardware(survey(Layout(800, 6, seed, speed_m_per_day=FAST_ICE_M_PER_DAY, clusters=(300,)), 60), 60)
+
+
 def three_receivers(seed: int, *_: object) -> Survey:
     return survey(Layout(300, 3, seed), 120)
 
@@ -219,6 +233,8 @@ GROUNDS: dict[str, Ground] = {
     "frostmark": built_in,
     "frostmark-storm": frostmark_storm,
     "frostmark-district": frostmark_district,
+    "field-district": lambda seed, *_: _on_field_hardware(frostmark_district(seed), 120),
+    "field-net": field_net,
     "frostmark-field-small": lambda seed, *_: _with_handheld(BUILT_IN["frostmark-field-small"](seed)),
     "demo": lambda seed, *_: _with_handheld(demo(seed)),
     "storm-and-surge": lambda seed, *_: _with_handheld(storm(seed, small=True)),
