@@ -28,7 +28,7 @@ Credit is a right and holds no bytes, so an idle service costs the survey nothin
 | with the table | 0.825, 0.769 | none | 44% and 100% did |
 
 No promise was broken, and every handheld was safe. **The scarce radio loses 0.025 of its open share,** probably because its gateway's news now gets through. CPU was within the noise of a busy machine.
-On eight grounds of the scoreboard (`quick` and `heavy-loss`), with one seed each, the open share changed by -0.045 to +0.025, and by 0.001 on average. No stake was misled. The loss was on `four-corners`, which was not run again.
+On ten grounds of the scoreboard (`quick`, `heavy-loss`, `storm-and-surge` and `colliding-crowd`), with one seed each, the open share changed by -0.045 to +0.025, and by nothing on average. No stake was misled. The loss was on `four-corners`, which was not run again.
 
 ## What failed on the way
 
