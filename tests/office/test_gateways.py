@@ -21,7 +21,7 @@ from icestake.stake.ledger.disk import reading_id
 from icestake.stake.ports import address
 from icestake.stake.uplink.frames import MARK
 from icestake.stake.uplink.parcels import READINGS, unpack_readings
-from icestake.stake.uplink.renewals import FRESH_S
+from icestake.stake.uplink.renewals import FRESH_S, TICK_S
 from icestake.storage.salvage import entries_in
 from icestake.world.run_folder import load_run_scenario
 from icestake.world.scenario import load_scenario
@@ -66,11 +66,15 @@ def test_every_field_tool_takes_the_office_and_check_refuses_it(gapped, tmp_path
 
 def test_a_report_holds_the_whole_region_that_its_stake_published(gapped):
     published = rows_of(gapped, "estimates")
-    for report in rows_of(gapped / "office", "estimates"):
+    reports = sorted(rows_of(gapped / "office", "estimates"), key=lambda row: row["t_s"])
+    debuts_s = {report["stake"]: report["t_s"] for report in reversed(reports)}
+    for report in reports:
         own = sorted((row for row in published if row["stake"] == report["stake"]), key=lambda row: row["t_s"])
         (circle,), rows = report["region"], [min(own, key=lambda row: abs(row["t_s"] - report["t_s"]))]
         if report["age_s"] == FRESH_S:  # a renewal or debut, made in the first wake after its time by a clock 2 s off
             rows = [next(row for row in own if row["t_s"] >= report["t_s"] + off_s) for off_s in (-2, 2)]
+            if report["t_s"] == debuts_s[report["stake"]]:  # made once the stake has settled, and dated back to a tick
+                rows = [row for row in own if -2 <= row["t_s"] - report["t_s"] <= TICK_S + 2]
         assert any(
             all(math.hypot(e["x"] - circle["x"], e["y"] - circle["y"]) + e["a"] <= circle["a"] for e in row["region"])
             for row in rows

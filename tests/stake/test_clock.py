@@ -94,7 +94,8 @@ def test_a_step_while_running_changes_nothing_but_the_alarm(tmp_path, error):
 def test_stakes_that_restart_with_one_wrong_time_take_that_of_those_that_kept_running(tmp_path, wrong, error):
     report, ids = run(tmp_path, lambda ids: [clock(1900, s := {"ids": ids[:wrong]}, **error), crash(1830, s)])
     assert alarmed(report) == set(ids[:wrong])
-    assert all(abs(ahead_s) < 120 for stake, ahead_s in epochs_ahead_s(report).items() if stake not in ids[:wrong])
+    last = {row["stake"]: row for row in report.run.record.table("estimates").sort_by("t_s").to_pylist()}
+    assert all(abs(last[stake]["epoch"] - last[stake]["t_s"]) < 60 for stake in ids[wrong:])  # some are asleep by now
     assert report.series["usable_share"][-1] >= 0.9
 
 

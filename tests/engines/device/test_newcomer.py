@@ -1,6 +1,7 @@
 """Real stakes that are told of their planting. How soon they have their places is judged in the sim."""
 
 from contextlib import closing
+from datetime import UTC, datetime
 
 import numpy as np
 import pyproj
@@ -8,11 +9,23 @@ import tomli_w
 
 from icestake.engines.device import planting
 from icestake.engines.device.config import load_config
-from tests.engines.device import test_dozen
 from tests.engines.device.bench import Bench
 from tests.engines.device.test_dozen import PATIENCE_ROUNDS, is_usable, miss
+from tests.world import support
 
-NEW, SPEEDUP = 5, 20
+STAKES, NEW, SPEEDUP = 12, 5, 30
+
+
+def survey(folder):
+    """On radios that do not collide, with receivers as good as the default data sheet's."""
+    jitter = np.random.default_rng(3).uniform(-6, 6, (STAKES, 2)).tolist()
+    stakes = [
+        {"x": 500e3 + n % 4 * 35 + dx, "y": 5150e3 + n // 4 * 35 + dy, "gps": int(n in (0, 3, 6, 8, 11))}
+        for n, (dx, dy) in enumerate(jitter)
+    ]
+    sheet = {"radio": {"collisions": False}, "gps": {"wander_sigma_m": 0, "shared_sigma_m": 0}}
+    keys = {"survey": "dozen", "crs": "EPSG:32632", "start": datetime.now(UTC), "terrain": {"altimeter": "fixed"}}
+    return support.make(folder, stakes, {}, duration_s=86400, **keys, **sheet)
 
 
 def mark(bench, computer):
@@ -25,9 +38,8 @@ def mark(bench, computer):
 def plant(bench, computers):
     """Returns the survey's time at which it did."""
     for each in computers:
-        each.config.write_text(
-            "head_start = true\n" + each.config.read_text() + (mark(bench, each) if each.gps else "")
-        )
+        marked = mark(bench, each) if each.gps else ""
+        each.config.write_text("head_start = true\n" + each.config.read_text() + marked)
         each.radio.plug()
         planting.give_word(load_config(each.config))
         each.boot()
@@ -40,8 +52,7 @@ def wakes_early(computer, since_s):
 
 def test_they_wake_early_until_they_have_their_places_and_again_beside_a_newcomer(tmp_path, monkeypatch):
     monkeypatch.setattr(planting, "_silent_s", lambda config: 4000.0)
-    monkeypatch.setattr(test_dozen, "SPEEDUP", SPEEDUP)
-    with closing(Bench(tmp_path, test_dozen.survey(tmp_path / "survey", 0), SPEEDUP, unplanted=range(12))) as bench:
+    with closing(Bench(tmp_path, survey(tmp_path / "survey"), SPEEDUP, unplanted=range(STAKES))) as bench:
         new, old = bench.computers[NEW], [each for row, each in enumerate(bench.computers) if row != NEW]
         plant(bench, old)
         bench.run_rounds(PATIENCE_ROUNDS, until=lambda: all(map(is_usable, old)))
