@@ -40,6 +40,7 @@ TOPICS = {
     "checking": "The record and its checks",
     "crevasses": "Crevasses",
     "routes": "Maps and routes",
+    "survey": "Hazards, reports, briefings and upkeep",
     "handhelds": "Handhelds",
     "office": "Real stakes and the office",
     "planning": "Plans and input files",

@@ -36,6 +36,7 @@ So each corner of a hazard follows a plane through the drifts of its eight neare
 | --- | --- | --- | --- | --- | --- |
 | made-up valley | 378 | 378 | 5.6 m | 46 m | 10.4, 15.6 m |
 | pieces of the Aletsch | 380 | 380 | 5.5 m | 5 m | 10.0, 12.3 m |
+| one run of 250 real stakes there, in rounds of two hours | 15 | 15 | 10.3 m | 1.5 m | 15.3, 19.0 m |
 
 Widening at the speed bound alone would close a radius of 96 m.
 

@@ -380,7 +380,7 @@ class Snapshot:
         """
         survey, until_s, place = self.moment.survey, self.t_s + span_s(lasting), self.place(base)
         if visits is None:
-            wanted = visit_stops([*self._changes.values()][-1] if self._changes else self.changes(0))
+            wanted = visit_stops([*self._changes.values()][-1] if self._changes else self.changes(0), self.moment)
         else:
             wanted = [self._stop(each) for each in ([visits] if isinstance(visits, str) else visits)]
         most = most if visits is None else len(wanted)

@@ -111,6 +111,14 @@ def test_a_trip_to_chosen_places_says_which_it_cannot_reach(run, tmp_path):
         open_run(run).at().round_trip("S50", ["S33"], lasting="30d")
 
 
+def test_a_long_row_of_dead_stakes_is_one_visit_and_several_stops(tmp_path):
+    run = write(tmp_path, lambda hour: XY, 24, runs=lambda hour: (hour < 8) | (np.arange(len(XY)) % 9 != 7))
+    now = open_run(run).at()
+    assert len(now.changes("1h")["visits"]) == 1 and len(now.round_trip("S48", most=2).stops) == 2
+    goals = shapely.multipoints([each.goal for each in now.round_trip("S48").stops])
+    assert (goals.distance(shapely.points(XY[7::9])) < 95).all()
+
+
 def test_stops_are_put_in_a_short_order():
     turns = np.random.default_rng(1).permutation(12) / 12 * 2 * np.pi
     order = _tour(np.column_stack([3 * np.cos(turns), np.sin(turns)]))

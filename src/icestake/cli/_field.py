@@ -133,7 +133,7 @@ def describe_saved(saved: "HandheldMap", ground: "Ground") -> None:
         click.echo(f"STOPPED {time_text(age_s)} ago: this file has had no news of hazards since.")
     for kind, what in (("hazard", "Recorded hazards"), ("crevasse", "Opening links"), ("vanished", "Vanished stakes")):
         if barred := shapely.union_all([hazard.area for hazard in ground.of_kind(kind)]):
-            click.echo(f"{what} bar {barred.area / ground.map_scale**2 / 1e4:,.1f} hectares.")
+            click.echo(f"{what} bar {max(barred.area / ground.map_scale**2 / 1e4, 0.1):,.1f} hectares.")
 
 
 def printable(name: str) -> str:

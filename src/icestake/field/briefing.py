@@ -281,14 +281,22 @@ def _visits(then: Moment, now: Moment, earlier: Ground, ground: Ground) -> list[
     return visits
 
 
-def visit_stops(found: Data) -> list[Stop]:
-    """The visits that have a place, the most urgent first. A stake that has several causes is one stop."""
-    stops: dict[tuple[float, float], Stop] = {}
-    for visit in (each for each in found["visits"] if each["at"]):
-        first, *others = visit["stakes"]
-        at = visit["at"]["x"], visit["at"]["y"]
-        stops.setdefault(at, Stop(first + f" +{len(others)}" * bool(others), visit["cause"], at))
-    return list(stops.values())
+def visit_stops(found: Data, moment: Moment) -> list[Stop]:
+    """The most urgent first. A visit's stakes may form a long chain, so each stop is for those within one radio range.
+
+    A stake that has several causes gets one stop.
+    """
+    names, stops = moment.stakes.names, []
+    row_of, xy = {name: row for row, name in enumerate(names)}, moment.last_places.copy()
+    for visit in found["visits"]:
+        rows = np.array([row_of[name] for name in visit["stakes"]])
+        while len(rows := rows[np.isfinite(xy[rows, 0])]):
+            middle = rows[np.hypot(*(xy[rows] - xy[rows].mean(axis=0)).T).argmin()]
+            near = rows[np.hypot(*(xy[rows] - xy[middle]).T) <= moment.survey.range_m]
+            name = names[middle] + f" +{len(near) - 1}" * (len(near) > 1)
+            stops.append(Stop(name, visit["cause"], (float(xy[middle, 0]), float(xy[middle, 1]))))
+            xy[near] = np.nan
+    return stops
 
 
 def _groups(rows: np.ndarray, xy: np.ndarray, within_m: float) -> list[np.ndarray]:

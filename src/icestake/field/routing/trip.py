@@ -35,7 +35,8 @@ def round_trip(
     if not len(pieces := polygons_of(reached)):
         raise NoRouteError(f"the clear ground at the start is too narrow for a {margin_m:g} m margin")
     stops, left_out = list[Stop](), []
-    steps = shapely.shortest_line(shapely.MultiPolygon(pieces.tolist()), [shapely.Point(each.goal) for each in wanted])
+    shapely.prepare(inside := shapely.MultiPolygon(pieces.tolist()))
+    steps = shapely.shortest_line(inside, [shapely.Point(each.goal) for each in wanted])
     for stop, step in zip(wanted, steps, strict=True):
         if step.length > within_m:
             left_out.append(stop)
