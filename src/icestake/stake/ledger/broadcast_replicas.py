@@ -142,12 +142,13 @@ class Spares:
         self._plan(held, RELAYS_AGAIN, SAYINGS, now_s + YIELD_ROUNDS * self._round_s)
 
     def drop(self, entries: list[Entry]) -> None:
-        """These are collected."""
-        if entries:
-            self._drop(entries)
+        """These are collected, from any log."""
+        if spares := [entry for entry in entries if entry.peer == self._own]:
+            self._drop(spares)
             self.is_short = False
-        for reading in (entry.reading for entry in entries if self._unsaid):
-            self._count((_ends(reading), False), [reading], MOST_TRIES)
+        for peer, reading, _, _ in entries if self._unsaid else ():
+            for is_local in (True, False) if peer == self._own else (True,):
+                self._count((_ends(reading), is_local), [reading], MOST_TRIES)
         self._distant_bytes = min(self._distant_bytes, self._held_bytes)
 
     def forget(self, readings: Iterable[Reading]) -> None:

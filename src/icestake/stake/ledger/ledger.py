@@ -144,7 +144,8 @@ class Ledger:
             exchange.shed()
             self._commit(exchange)
             exchange.outbox.relax(entries)
-            exchange.spares.drop([entry for entry in entries if entry.peer == self._own])
+            exchange.spares.drop(entries)
+            self._retelling.drop({entry.reading for entry in entries})
             self.admission.note_collection()
             self.copies.note_collection()
             return True

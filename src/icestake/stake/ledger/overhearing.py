@@ -18,7 +18,7 @@ from icestake.stake.ports import ADDRESS_BYTES, Reading
 FOLLOWED = 12  # senders that a stake overhears, and so about the most bystanders that keep one reading
 MOST_AWAITED = 64  # offers whose answers a bystander listens for: several for each sender that it follows
 THIN = 6  # a stake that hears fewer others has all its readings passed on by them
-RETELL_ROUNDS = 3, 45  # that readings wait for others to share their frame; and while the stake seeks its place
+RETELL_ROUNDS = 3, 90  # that readings wait for others to share their frame; and while the stake seeks its place
 _RING = 256**ADDRESS_BYTES
 _UNSETTLED = Cargo.OFFER, Cargo.REOFFER, Cargo.ECHO, Cargo.PROMPT_ECHO
 
@@ -80,6 +80,9 @@ class Retelling:
         self._readings += (each for each in acknowledged if each.last_s >= self._booted_s - self._round_s)
         if self._readings:
             self._since_s = min(self._since_s, now_s)
+
+    def drop(self, collected: set[Reading]) -> None:
+        self._readings = [each for each in self._readings if each not in collected]
 
     def due_s(self, is_busy: bool) -> float:
         return self._since_s + RETELL_ROUNDS[is_busy] * self._round_s
