@@ -35,6 +35,8 @@ _MOST = 0.9  # of the links round a place: if fewer cover a span, shorter spans 
 _SHORTEST_S = 8 * DAY_S
 _LEVEL_READINGS, _LEVEL_S = 4, 0.8 * DAY_S  # a length is the mean of so many readings, within this time of one
 _MODEL_ERROR_M = 0.05
+_UNSTEADY = 0.2  # of a link's growth that is scaled to another span of time, since the ice speeds up and slows
+_MOVED, _FEWEST_MOVED = 0.25, 3  # if so many of a stake's links have stepped, its others may have by too little to show
 _BATCH, _BATCH_S = 500, 0.1  # windows, and the rough time that they take
 
 
@@ -82,8 +84,9 @@ class SeamSearch:
         self._xy, self._middles = xy, (xy[links.a] + xy[links.b]) / 2
         steps = find_steps(links, STEP_SIGMAS * ranging.sigma_m, SHEAR * ranging.fastest_m_per_day / DAY_S, np.inf)
         steps = steps.take((steps.after_m < steps.before_m) & (steps.known_s <= t_s))
-        self._stepped_s = np.full(len(links), -np.inf)
-        np.maximum.at(self._stepped_s, np.append(steps.link, stepped.link), np.append(steps.to_s, stepped.since_s))
+        stepped_s = np.full(len(links), -np.inf)
+        np.maximum.at(stepped_s, np.append(steps.link, stepped.link), np.append(steps.to_s, stepped.since_s))
+        self._stepped_s = _by_their_stakes(stepped_s, links, np.isfinite(self._now.t_s), len(xy))
 
     def ever(self) -> Seams:
         """Since the first readings; and where those leave a doubt, in the last half of that time, and so on."""
@@ -151,10 +154,10 @@ class SeamSearch:
         if not len(own := np.flatnonzero(is_asked & ~is_still)):
             return _Look(none := Seams.joined([]), none, none, stakes[is_still])
 
-        # In this form, an even strain of any size is linear in the links' present directions.
-        growth_m = (grown_m - grown_m**2 / (2 * np.maximum(now.range_m[near], 1))) / share
-        error_m = np.hypot(self._sigma_m * np.sqrt(1 / now.results[near] + 1 / then.results[near]), _MODEL_ERROR_M)
-        windows = Windows(*(each[own] for each in (a / spacing_m, b / spacing_m, growth_m, is_used / error_m)))
+        growth_m, variance = grown_m / share, self._sigma_m**2 * (1 / now.results[near] + 1 / then.results[near])
+        error_m = np.sqrt(variance + _MODEL_ERROR_M**2 + (_UNSTEADY * (share - 1) * growth_m) ** 2)
+        columns = a / spacing_m, b / spacing_m, (b - a) / share, growth_m, is_used / error_m
+        windows = Windows(*(each[own] for each in columns))
         fits, away = fit_windows(windows), np.where(is_used, away, np.inf)[own]
         spread_m = _spread_m(fits, spacing_m[own, 0])
         least_m = np.where(spread_m > _ROOM_M / 2, _FIELD_SIGMAS, _JUMP_SIGMAS) * fits.jump_error_m
@@ -167,10 +170,11 @@ class SeamSearch:
         is_barred, is_faint = parted(least_m), parted(_AMONG_SIGMAS * fits.jump_error_m)
         is_unsure = fits.is_unsure & (away <= _CORE)
         away[grown_m[own] < _ROOM_M / 2] = np.inf
-        is_field = spread_m > _ROOM_M
-        is_field[is_field] = ~_are_smooth(Windows(*(each[is_field] for each in windows)), fits.grain[is_field])
-        is_barred |= is_field[:, None] & (away == away.min(axis=1, keepdims=True, initial=_REACH))
-        is_faint |= (spread_m > _ROOM_M / 2)[:, None] & (away <= 1)
+        may_be_field = spread_m > _ROOM_M / 2
+        may_be_field[may_be_field] = ~_are_smooth(windows, fits, may_be_field)
+        is_nearest = away == away.min(axis=1, keepdims=True, initial=_REACH)
+        is_barred |= (may_be_field & (spread_m > _ROOM_M))[:, None] & is_nearest
+        is_faint |= may_be_field[:, None] & (away <= 1)
         is_still[own] = is_barred.any(axis=1) | (least_m < _ROOM_M)
 
         def seams(is_across: np.ndarray, is_shown: bool = True) -> Seams:
@@ -182,18 +186,28 @@ class SeamSearch:
         return _Look(seams(is_barred), seams(is_faint), seams(is_unsure, False), stakes[is_still])
 
 
+def _by_their_stakes(stepped_s: np.ndarray, links: Histories, is_read: np.ndarray, stakes: int) -> np.ndarray:
+    """When each link last stepped, or one of its stakes seems to have moved."""
+    ends, moved_s = np.stack([links.a, links.b]), np.full(stakes, -np.inf)
+    np.maximum.at(moved_s, ends.ravel(), np.tile(stepped_s, 2))
+    stepped, read = (np.bincount(ends[:, mask].ravel(), minlength=stakes) for mask in (stepped_s > -np.inf, is_read))
+    moved_s[stepped < np.maximum(_FEWEST_MOVED, _MOVED * read)] = -np.inf
+    return np.maximum(stepped_s, moved_s[ends].max(axis=0))
+
+
 def _spread_m(fits: Fits, spacing_m: np.ndarray) -> np.ndarray:
     """The width of new ground in each spacing, along the most stretched direction. 0 if it is not sure."""
     along_x, along_y, shear = fits.strain_m.T / spacing_m
-    most, least = (along_x + along_y + sign * np.hypot(along_x - along_y, shear) for sign in (1, -1))
-    spread_m = spacing_m * (1 - np.sqrt(np.clip((1 - most) * (1 - np.minimum(least, 0)), 0, 1)))
+    even, uneven = np.hypot(2 - along_x - along_y, shear) / 2, np.hypot(along_x - along_y, shear) / 2
+    was = np.abs(even - uneven) * np.maximum(even + uneven, 1)  # the former lengths of a unit, along its two main axes
+    spread_m = spacing_m * (1 - np.minimum(was, 1))
     return spread_m * (spread_m > _FIELD_SIGMAS * fits.strain_error_m)
 
 
-def _are_smooth(windows: Windows, grain: np.ndarray) -> np.ndarray:
-    least = least_grain(windows)
-    is_plain = least > np.maximum(_PLAIN_GRAIN, _PLAIN_M**2 * (windows.weight**2).sum(axis=1))
-    return is_plain & (grain < _SMOOTH * least)
+def _are_smooth(windows: Windows, fits: Fits, rows: np.ndarray) -> np.ndarray:
+    least = least_grain(Windows(*(each[rows] for each in windows)), fits.precision[rows])
+    is_plain = least > np.maximum(_PLAIN_GRAIN, _PLAIN_M**2 * (windows.weight[rows] ** 2).sum(axis=1))
+    return is_plain & (fits.grain[rows] < _SMOOTH * least)
 
 
 def still_open(seams: Seams, links: Histories, t_s: float, outran: Outran) -> Seams:
