@@ -24,7 +24,7 @@ from icestake.world.builtin import Survey
 from icestake.world.scenario import Scenario, load_scenario
 from icestake.world.tables import Stakes
 
-MOVES = "both banks", "a few", "a row", "a group", "scattered", "each its own way", "all", "none"
+MOVES = "both banks", "a few", "a row", "a group", "scattered", "each its own way", "all", "none", "a row, a little"
 DAYS, ASKED_DAYS = 30, (16.5, 18, 21, 25, 30)
 _ORIGIN = np.array([426e3, 5150e3])
 _WRONG_M = 1.0
@@ -73,6 +73,8 @@ def _visit(move: str, at: np.ndarray, rng: np.random.Generator) -> Iterator[tupl
         yield left & (np.abs(at.real - rng.uniform(-1, 1)) < rng.uniform(1, 2.2)), rng.choice([back_m, any_way()])
     elif move == "a row":
         yield left, rng.choice([back_m, -back_m / 2, any_way()])
+    elif move == "a row, a little":
+        yield left, rng.uniform(0.5, 1.5) * rng.choice([1j, -1j, np.exp(2j * np.pi * rng.random())])
     elif move == "a group":
         yield np.abs(at - complex(*rng.uniform(-1.5, 1.5, 2))) < rng.uniform(1.5, 3), any_way()
     elif move in ("scattered", "each its own way"):
@@ -129,7 +131,7 @@ def faults_of(scenario: Scenario, t_s: float, listed: list[Crevasse]) -> Iterato
 
 
 def _tried(folder: Path, is_sim: bool, says_each: bool, move: str, seed: int) -> tuple[Counter[str], list[float]]:
-    folder /= f"{move.replace(' ', '-')}-{seed}"
+    folder /= f"{move.replace(',', '').replace(' ', '-')}-{seed}"
     scenario = load_scenario(draw(seed, move).write(folder))
     if is_sim and not (folder / "run").exists():
         run_sim(scenario, folder / "run", 1)

@@ -36,7 +36,7 @@ def find_cuts(ranging: Ranging, t_s: float, xy: np.ndarray, range_m: float) -> S
             missed.append(left)
     moved = blocks(ranging._replace(steps=uncut(steps, scattered)), t_s, xy, range_m)
     rims = (rim(each, ranging.links) for each in (*moved, *missed))
-    cuts = _round_means(Cuts.joined(holes, scattered, *rims), ranging.links)
+    cuts = round_means(Cuts.joined(holes, scattered, *rims), ranging.links)
     return Sorted(cuts, moved, uncut(steps, cuts))
 
 
@@ -47,7 +47,7 @@ def crushing(changes: Sequence[Steps], banks: Banks, links: Histories) -> list[C
         steps = steps.take(banks.holds(links.a[steps.link], links.b[steps.link]))
         is_crushed = (steps.after_m < steps.before_m) & ~banks.crossed_by(links.a[steps.link], links.b[steps.link])
         if len(steps.link) > 1 and is_crushed.mean() >= _CRUSHED:
-            found.append(_round_means(rim(steps, links), links))
+            found.append(round_means(rim(steps, links), links))
     return found
 
 
@@ -58,7 +58,7 @@ def rim(block: Steps, links: Histories) -> Cuts:
     return Cuts.joined(_at(block), Cuts(others, np.full(len(others), block.to_s.min() - 0.5)))
 
 
-def _round_means(cuts: Cuts, links: Histories) -> Cuts:
+def round_means(cuts: Cuts, links: Histories) -> Cuts:
     """A mean on either side of a cut may hold results from both holes, so it is cut off from both."""
     last, first, stop = links.last_by(cuts.link, cuts.t_s), links.offsets[cuts.link], links.offsets[cuts.link + 1]
     more = []

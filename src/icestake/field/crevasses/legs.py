@@ -1,5 +1,7 @@
 """The spans of time in which a crevasse was measured. Between them, most of the links across it changed their holes."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from icestake.field.links.histories import Histories
@@ -8,6 +10,13 @@ Span = tuple[float, float]
 
 _USUAL = 0.25  # the share of a move's links that may have stopped before it begins, or go on only after it has ended
 _FEW = 1 / 3  # of the links that held. Beside more that changed, some changed by too little to show
+
+
+class Nudge(NamedTuple):
+    """A move too small for any one link to show."""
+
+    t_s: float
+    step_m: float  # by which the links across grew then. A slab that slid would have made that a true change
 
 
 def moves_across(parts: Histories, link: np.ndarray, is_across: np.ndarray, visit_s: float) -> list[Span]:

@@ -9,16 +9,20 @@ _WIDEST = 0.75  # the quantile of the links that stands for the widest part
 _FEWEST_LINKS = 6
 
 
-def whole_parting(banks: Banks, links: Links) -> float:
-    """By how much its links across have grown, beyond any shear or shrinking of the banks. 0 if they are too few."""
+def whole_parting(banks: Banks, links: Links) -> tuple[float, float]:
+    """By how much its links across have grown, beyond any shear or shrinking of the banks. 0 if they are too few.
+
+    First by its short links, which hold little ice and no other gap; then by the most that all links allow.
+    """
     a, b = (np.searchsorted(banks.stakes, end) for end in (links.a, links.b))
     normal = np.exp(1j * np.angle((banks.opening[b] - banks.opening[a]) @ (1, 1j)))
     unit, length_m = links.unit @ (1, 1j), np.hypot(*(banks.xy[b] - banks.xy[a]).T)
     cosine, is_across = (unit / normal).real, banks.crossed_by(links.a, links.b)
     if min((is_square := is_across & (cosine > _SQUARE)).sum(), (~is_across).sum()) < _FEWEST_LINKS:
-        return 0.0
+        return 0.0, 0.0
     terms = length_m[:, None] * np.column_stack([np.full(len(a), 0.5), (unit**2).real, (unit**2).imag])
     weight = ~is_across / links.sigma
     strain = np.linalg.lstsq(terms * weight[:, None], links.change * weight)[0]
     left = links.change - terms @ strain + max(strain[0], 0) * length_m * cosine**2
-    return float(np.quantile(left[is_square] / cosine[is_square], _WIDEST))
+    parted, deep_m = left[is_square] / cosine[is_square], (length_m * cosine)[is_square]
+    return float(np.median(parted[deep_m <= np.median(deep_m)])), float(np.quantile(parted, _WIDEST))

@@ -9,7 +9,7 @@ import numpy as np
 import shapely
 
 from icestake.field.crevasses.jerks import Jerk, without_jerks
-from icestake.field.crevasses.legs import Span, legs_between, moves_across
+from icestake.field.crevasses.legs import Nudge, Span, legs_between, moves_across
 from icestake.field.crevasses.neighbours import whole_parting
 from icestake.field.crevasses.opening_rate import Gape, Links, links_on, measure
 from icestake.field.crevasses.parts import Parts
@@ -24,7 +24,7 @@ _SHAPE_ERROR = 0.15  # the gap is not quite the ellipse that is fitted
 # See journal/crevasses/young-crevasses.md.
 _STRENGTHS, _HIDDEN_SHARES = (1.0, 3.0), (0.5, 0.0)
 _GRAINY = 4.0  # the banks of a clear line have no other gaps if they have less grain
-_MOST_MORE = 2.0  # times what is measured: the most that gaps beside it are taken to hide
+_MOST_MORE = 4.0  # times what is measured: the most that gaps beside it are taken to hide
 _LEVEL_S = 3 * DAY_S  # a link's length at a time comes from a line through its readings this near
 _DIRECTION_ERROR = 0.03  # of links, from their ends' published places; it turns shear into a change of length
 _RATE_S, _CHANGE_SIGMAS = 10 * DAY_S, 2.5
@@ -111,7 +111,8 @@ def _says_nothing(gape: Gape, any_sigma: float) -> bool:
 def _added(one: Gape, other: Gape) -> Gape:
     sigma, rough, slip = np.hypot(one[1:4], other[1:4]).tolist()
     opening, widest = one.opening + other.opening, max(one.opening, 0) + max(other.opening, 0)
-    return Gape(opening, sigma, rough, slip, more=(one.more + other.more) * opening / widest if opening > 0 else 0.0)
+    share = opening / widest if opening > 0 else 0.0
+    return Gape(opening, sigma, rough, slip, 0.0, share * (one.more + other.more), share * (one.likely + other.likely))
 
 
 def _baseline_s(first_s: np.ndarray, gap_s: float) -> float:
@@ -140,7 +141,9 @@ class Gauge:
         jumps: Sequence[Jump] = (),
         before_s: float = np.inf,
         strength: float = np.inf,
+        nudges: Sequence[Nudge] = (),
     ) -> None:
+        self._nudges = nudges
         self._hidden = float(np.interp(strength, _STRENGTHS, _HIDDEN_SHARES))
         self._parts, self._banks, self._others, self._places = parts, parts.banks, others, places
         self._jump = jump = jumps[-1] if jumps and not jumps[-1].is_undone(parts, t_s) else None
@@ -183,6 +186,8 @@ class Gauge:
         for (from_s, to_s), pace in zip(self._moves, self._paces, strict=True):
             days = max(min(to_s, t_s) - from_s, 0) / DAY_S
             low, high = low + min(pace.value, 0) * days, high + (max(pace.high, 0) + _UNREAD_M_PER_DAY) * days
+        for step_m in (each.step_m for each in self._nudges if each.t_s < t_s):
+            low, high = low + min(step_m, 0), high + max(step_m, 0)
         if self._jump and 0 < (share := self._jump.share_left(self._parts, t_s)) < _NARROWED:
             # The links that it tore were not read while it was wide, so they do not show that it has narrowed.
             value, low = share * self._base_m.value, min(low, _NARROWED * share * self._base_m.low)
@@ -192,6 +197,10 @@ class Gauge:
             low, high = low + (rate.high < 0) * rate.low * days, high + max(rate.high, 0) * days
         # A measure below 0 does not make the width surer than its own standard error.
         return Interval(max(value, 0.0), max(low, 0.0), max(high, (high - value) / 2))
+
+    def may_be_a_move(self, total_m: Interval) -> bool:
+        """Whether its links have grown by more while stakes were nudged than they surely have otherwise."""
+        return bool(total_m.value < max((each.step_m for each in self._nudges), default=0) / 2)
 
     def unmeasured_s(self, t_s: float) -> float:
         """How long its stakes have been between holes, in all."""
@@ -272,9 +281,8 @@ class Gauge:
 
     def _interval(self, gape: Gape) -> Interval:
         value, low, high = Interval.around(gape)
-        return Interval(
-            value, low + self._hidden * min(value, 0), high + max(self._hidden * value, (1 + _SHAPE_ERROR) * gape.more)
-        )
+        more = max(self._hidden * value, (1 + _SHAPE_ERROR) * gape.more)
+        return Interval(value + gape.likely, low + self._hidden * min(value, 0), high + more)
 
     def _rate_of(self, lines: _Lines) -> Gape | None:
         if self._crossing(lines).sum() < _LEAST_LINKS:
@@ -292,8 +300,9 @@ class Gauge:
         gape = measure(self._banks, links, self._others)
         if gape.grain < _GRAINY and not self._hidden:  # a line in a field of gaps barely stands out, so it is faint
             return gape
-        more = min(whole_parting(self._banks, links) - gape.opening, _MOST_MORE * gape.opening)
-        return gape._replace(more=max(more, 0.0))
+        hidden = np.subtract(whole_parting(self._banks, links), gape.opening)
+        likely, more = np.clip(hidden, 0, _MOST_MORE * max(gape.opening, 0)).tolist()
+        return gape._replace(more=max(more, likely), likely=likely)
 
     def _within(self, from_s: float, to_s: float) -> np.ndarray:
         """A mask of the readings of the leg that holds this span."""

@@ -85,6 +85,7 @@ class Gape(NamedTuple):
     slip: float = 0.0
     grain: float = 0.0  # in noise variances: by how much a smooth flow fits its banks worse than a rough one
     more: float = 0.0  # that it may have besides, if the stretching round it is other gaps
+    likely: float = 0.0  # the part of that which its shortest links show
 
     def askew(self, length: float) -> "Gape":
         """Allowing for the angle of a line of this `length` in long links: a wrong one takes slip for opening."""

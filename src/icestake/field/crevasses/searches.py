@@ -7,9 +7,11 @@ from typing import NamedTuple
 import numpy as np
 import shapely
 
+from icestake.field.crevasses.brinks import brink_m_per_day
 from icestake.field.crevasses.cuts import find_cuts, rim, uncut
 from icestake.field.crevasses.detect import Sighting, find_crevasses
 from icestake.field.crevasses.drift import eves_of_replanting_s, eves_of_straying_s
+from icestake.field.crevasses.nudges import find_nudges
 from icestake.field.crevasses.sudden import behind, breaks, events, find_gaps
 from icestake.field.links.histories import Histories
 from icestake.field.links.holes import Cuts
@@ -98,9 +100,10 @@ def sight(ranging: Ranging, search: Search, range_m: float, around: np.ndarray |
     (since_s, t_s, xy, known_xy, _), links = search, ranging.links
     cuts, moved, steps = find_cuts(ranging, t_s, known_xy, range_m)
     ranging = ranging._replace(steps=uncut(ranging.steps, cuts))
-    by_rates = _in_each_part(ranging, cuts, steps, search, range_m, around)
+    by_rates = _through_nudges(ranging, cuts, steps, search, range_m, around)
     is_holed = _holed(cuts.take(cuts.t_s > t_s - MONTH_DAYS * DAY_S), links, len(xy))
     by_rates = [[_doubted_among(each, is_holed) for each in found] for found in by_rates]
+    by_rates = [[_doubted_on_a_brink(each, ranging, t_s) for each in found] for found in by_rates]
     sighted = [each for found in by_rates for each in found]
     gaps = find_gaps(ranging, since_s, t_s, xy, range_m, sighted)
 
@@ -128,6 +131,27 @@ def _holed(cuts: Cuts, links: Histories, stakes: int) -> np.ndarray:
 def _doubted_among(sighting: Sighting, is_holed: np.ndarray) -> Sighting:
     has_holes = is_holed[sighting.banks.stakes].sum() >= _FEWEST_HOLES
     return sighting._replace(is_faint=True) if has_holes and sighting.strength < _HOLES_STRENGTH else sighting
+
+
+def _doubted_on_a_brink(sighting: Sighting, ranging: Ranging, t_s: float) -> Sighting:
+    is_explained = 2 * brink_m_per_day(sighting.banks, ranging, t_s) > sighting.m_per_day.value
+    return sighting._replace(is_faint=True) if is_explained else sighting
+
+
+def _through_nudges(
+    ranging: Ranging, cuts: Cuts, steps: Steps, search: Search, range_m: float, around: np.ndarray | None
+) -> list[list[Sighting]]:
+    """A line whose stakes were nudged may be drawn along the wrong lane. It is sought again, and then only suspected."""
+    sure, doubted, nudged = list[list[Sighting]](), list[list[Sighting]](), list[Cuts]()
+    for found in _in_each_part(ranging, cuts, steps, search, range_m, around):
+        own = [(each, find_nudges(each.banks, ranging.links, ranging.sigma_m)[1]) for each in found]
+        sure.append([each for each, its in own if not len(its.link)])
+        doubted.append([each._replace(is_faint=True, strength=1.0) for each, its in own if len(its.link)])
+        nudged += [its for _, its in own if len(its.link)]
+    if not nudged:
+        return sure
+    across = np.concatenate([each.links for found in doubted for each in found])
+    return [*sure, *_in_each_part(ranging, Cuts.joined(cuts, *nudged), steps, search, range_m, across), *doubted]
 
 
 def _in_each_part(
