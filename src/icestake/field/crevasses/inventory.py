@@ -375,11 +375,11 @@ class Inventory:
             (opening_m, m_per_day), gauge = measured[widest], gauges[widest]
             times_s = np.linspace(gauge.first_s, t_s, history_points + 1)[1:-1].round().tolist()
             history = [*((then_s, gauge.total_m(then_s)) for then_s in times_s), (t_s, opening_m)]
-            if is_unsure := are_unsure(entry.sightings) or gauge.may_be_a_move(opening_m):
+            if are_unsure(entry.sightings):
                 history = [(then_s, width_m._replace(low=0.0)) for then_s, width_m in history]
             more = gauge.rate_m_per_day(t_s) is not None, gauge.unmeasured_s(t_s)
             return _Measures(
-                _state(entry, measured, m_per_day, t_s, is_unsure), history[-1][1], m_per_day, history, *more
+                _state(entry, measured, m_per_day, t_s), history[-1][1], m_per_day, history, *more
             )
 
         return _Listing(entries, xy, on_cores(describe, entries, _MEASURE_S * (history_points + 4)))
@@ -425,12 +425,12 @@ def _gauge(
     return Gauge(parts, lines, ranging, times_s[-1], places_at, jumps, strength=sighting.strength, nudges=nudges)
 
 
-def _state(entry: Entry, measured: list[tuple[Interval, Interval]], rate: Interval, t_s: float, is_unsure: bool) -> str:
+def _state(entry: Entry, measured: list[tuple[Interval, Interval]], rate: Interval, t_s: float) -> str:
     """From the opening and the rate of each of its stretches. It is closed only if all of them are."""
     may_close = entry.last_seen_s != t_s and not entry.is_in_doubt
     is_still = all(own.low <= 0 or own.value < MIN_RATE_M_PER_DAY for _, own in measured)
     if may_close and is_still and all(total.low == 0 and total.high < SHUT_M for total, _ in measured):
         return "closed"
-    if is_unsure:
+    if are_unsure(entry.sightings):
         return "suspected"
     return "opening" if rate.low > 0 else "closing" if rate.high < 0 else "open"

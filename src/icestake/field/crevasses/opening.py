@@ -198,10 +198,6 @@ class Gauge:
         # A measure below 0 does not make the width surer than its own standard error.
         return Interval(max(value, 0.0), max(low, 0.0), max(high, (high - value) / 2))
 
-    def may_be_a_move(self, total_m: Interval) -> bool:
-        """Whether its links have grown by more while stakes were nudged than they surely have otherwise."""
-        return bool(total_m.value < max((each.step_m for each in self._nudges), default=0) / 2)
-
     def unmeasured_s(self, t_s: float) -> float:
         """How long its stakes have been between holes, in all."""
         return self._missed_s + sum(max(min(to_s, t_s) - from_s, 0.0) for from_s, to_s in self._moves)

@@ -15,14 +15,15 @@ _LINKS_A_TERM = 2.5  # fewer links get a flow of a lower degree
 _NEWTON_STEPS = 4
 _PLACE_M = 0.4  # the error of a stake's place among its neighbours, in each axis
 _BEYOND_CUBIC = 0.05  # the size of a flow's quartic terms, as a share of its quadratic ones
-_BEND_SIGMAS = 3.0
+_BEND_SIGMAS = 3.0  # of their noise are taken off those
+_GAPS_BEND_M = 0.15  # a gap of a few metres bends the fitted flow by about so much
 _FEWEST_ACROSS = 3
 _HARMLESS_M = 0.3  # the line that is sought is the one whose banks have most surely parted by more
 # A gap of 2 m is ruled out where no line's jump, with one error more, reaches this. Among others it is fitted as
 # half its width, and the rest of the margin catches most gaps of 1 m.
 _UNSURE_M = 0.8
 _NOISE_SIGMAS = 6.0  # nor is a line held in doubt for less than so many errors from the noise alone
-_LONE = 0.7  # a gap that explains this share of what the flow leaves has no other beside it
+_LONE = 0.7  # a gap that explains this share of what the flow leaves, less the noise if it is sure, has no other by it
 _CENTRAL = 0.5  # in spacings: a window judges the lines that pass so near its place
 _PERIODS = np.geomspace(0.5, 1.6, 16, dtype=np.float32)  # in spacings: between the gaps of the fields that are tried
 
@@ -56,7 +57,7 @@ class _Flow(NamedTuple):
     effects: np.ndarray  # of each term on each link's weighted growth
     data: np.ndarray
     was: np.ndarray  # each link's direction before it, as a complex unit
-    bend_m: np.ndarray  # the usual size of its quadratic terms, beyond what noise gives them
+    bend_m: np.ndarray  # the usual size of its quadratic terms, beyond what noise or a gap gives them
 
 
 def fit_windows(windows: Windows) -> Fits:
@@ -74,7 +75,8 @@ def fit_windows(windows: Windows) -> Fits:
     _best_lines(a, b, unit, beyond_flow, left, unexplained, freedom, _NORMALS, lines, is_across, is_unsure)
     gain, jump_m, variance, _ = lines.T
     jump_error_m = np.sqrt(variance * np.maximum((unexplained - gain) / freedom, 1))
-    is_unsure &= is_across | (gain < _LONE * unexplained)[:, None]
+    is_lone = gain > _LONE * (unexplained - spare * (jump_m > _NOISE_SIGMAS * jump_error_m))
+    is_unsure &= is_across | ~is_lone[:, None]
     even, unevenness = root[:, :3, :3], (unexplained + (parts[:, 3:, 0] ** 2).sum(axis=1)) / (count - 3)
     strain_error_m = np.linalg.norm(even[..., 0] + even[..., 1], axis=1) * np.sqrt(np.maximum(unevenness, 1))
     strain_m, grain = (even.mT @ parts[:, :3])[..., 0], unexplained - gain - spare
@@ -106,7 +108,8 @@ def _cubic_flow(windows: Windows) -> _Flow:
         terms_m = (spread := np.linalg.inv(effects.mT @ effects + _ridge(weight))) @ (effects.mT @ data[..., None])
         moved_m = (motions @ terms_m)[..., 0]
     beyond_noise = terms_m[..., 0] ** 2 - _BEND_SIGMAS**2 * spread.diagonal(axis1=1, axis2=2)
-    return _Flow(effects, data, was, np.sqrt(np.maximum(beyond_noise[:, _FLOW_TERMS == 9], 0).mean(axis=1)))
+    bend_m = np.sqrt(np.maximum(beyond_noise[:, _FLOW_TERMS == 9], 0).mean(axis=1))
+    return _Flow(effects, data, was, np.maximum(bend_m - _GAPS_BEND_M, 0))
 
 
 def _covariance(windows: Windows, flow: _Flow) -> np.ndarray:
