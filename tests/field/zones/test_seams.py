@@ -13,6 +13,7 @@ from icestake.field.links.seam_fit import fit_windows
 from icestake.field.survey import Survey
 from icestake.field.zones.inspections import record_inspection
 from icestake.stake.ports import DAY_S
+from icestake.world.crevasses import wall_share
 from tests.field.support import HOUR_S, clear_m, write
 from tests.field.zones.test_bars import EAST, GAP, XY, grounds
 
@@ -129,3 +130,24 @@ def test_ice_that_stretches_smoothly_stays_clear_unless_gaps_could_lie_between_r
     xy = staged.grid(10, 9, np.random.default_rng(8), jitter)
     early, late = grounds(write(tmp_path, lambda hour: xy * (1 + 0.025 * hour / 1920, 1), 1920, 4), 480, 1920)
     assert late.clear.area > 0.9 * early.clear.area if is_clear else late.clear.area < 0.1 * early.clear.area
+
+
+def side_by_side(folder, *widths_m):
+    """Gaps of 300 m that taper, 90 m apart, on the day when they have grown to these widths."""
+    xy = staged.grid(12, 10, np.random.default_rng(5))
+    lines_m = 200 + 90 * np.arange(len(widths_m))
+    moved_m = wall_share(xy[:, 1:] - 200, xy[:, :1] - lines_m, 150) @ widths_m
+    (ground,) = grounds(write(folder, lambda hour: xy + np.outer(moved_m * hour / 1440, EAST), 1440, 6), 1440)
+    return ground, [[(x, 140), (x, 260)] for x in lines_m]
+
+
+def test_a_wide_crevasse_that_tapers_leaves_the_ground_100_m_from_it_clear(tmp_path):
+    ground, (line,) = side_by_side(tmp_path, 4)
+    assert not clear_m(ground, line)
+    assert all(clear_m(ground, [(x, 140), (x, 260)]) > 110 for x in (100, 300))
+
+
+@pytest.mark.parametrize("width_m", [1.05, 2])
+def test_a_narrow_gap_beside_a_wide_one_is_barred(tmp_path, width_m):
+    ground, lines = side_by_side(tmp_path, 6, width_m)
+    assert not any(clear_m(ground, line) for line in lines) and ground.clear.area > 20_000

@@ -378,9 +378,7 @@ class Inventory:
             if are_unsure(entry.sightings):
                 history = [(then_s, width_m._replace(low=0.0)) for then_s, width_m in history]
             more = gauge.rate_m_per_day(t_s) is not None, gauge.unmeasured_s(t_s)
-            return _Measures(
-                _state(entry, measured, m_per_day, t_s), history[-1][1], m_per_day, history, *more
-            )
+            return _Measures(_state(entry, measured, m_per_day, t_s), history[-1][1], m_per_day, history, *more)
 
         return _Listing(entries, xy, on_cores(describe, entries, _MEASURE_S * (history_points + 4)))
 

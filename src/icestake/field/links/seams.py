@@ -23,6 +23,7 @@ from icestake.stake.uplink.departures import PAUSE_S, SHEAR, STEP_SIGMAS
 _JUMP_M, _JUMP_SIGMAS = 0.6, 5.5  # a short gap of a metre is fitted as no less
 _ROOM_M = 0.85  # ice that has gained so much in each spacing has room for a field of such gaps
 _FIELD_SIGMAS = 4.5  # asked of that gain; and of a jump where there is half as much, since gaps blur each other
+_WIDE_M = 1.5  # a sure gap of this width is barred and then left out, or its taper would pass for others beside it
 _SMOOTH = 0.5  # ice that shows less than this share of a field's grain has only stretched ...
 _PLAIN_GRAIN, _PLAIN_M = 30.0, 0.1  # ... if that grain is so many noise variances, and so much in a link
 _AMONG = 0.25  # with seams round this share of a stake's peers, half the gain is part of their field ...
@@ -71,7 +72,19 @@ class _Look(NamedTuple):
     sure: Seams
     faint: Seams  # where the ice has gained half the room, or the jump is less sure
     unsure: Seams  # where the flow is too rough to rule out a gap of 2 m
+    wide: Seams
     settled: np.ndarray
+
+    @classmethod
+    def joined(cls, looks: Sequence["_Look"]) -> "_Look":
+        *seams, settled = zip(*looks, strict=True)
+        sure, faint, unsure, wide = map(Seams.joined, seams)
+        return cls(sure, faint, unsure, wide, np.concatenate(settled))
+
+    def without(self, stakes: np.ndarray) -> "_Look":
+        """What was found round these, but for wide gaps."""
+        sure, faint, unsure = (each.take(~np.isin(each.stake, stakes)) for each in (self.sure, self.faint, self.unsure))
+        return _Look(sure, faint, unsure, self.wide, np.setdiff1d(self.settled, stakes))
 
 
 class SeamSearch:
@@ -106,7 +119,7 @@ class SeamSearch:
         stakes = stakes[np.isfinite(self._at[stakes])]
         if len(rows) < _FEWEST_AROUND or not len(stakes):
             return Seams.joined([]), stakes[:0]
-        tree, live = cKDTree(self._middles[rows]), np.flatnonzero(self._is_live & (now.t_s > from_s))
+        live = np.flatnonzero(self._is_live & (now.t_s > from_s))
         ends = np.stack([self._links.a[live], self._links.b[live]])
 
         def share(is_counted: np.ndarray) -> np.ndarray:
@@ -114,17 +127,11 @@ class SeamSearch:
             counts = np.bincount(ends[np.broadcast_to(is_counted, ends.shape)], minlength=len(self._at))
             return counts / np.maximum(np.bincount(ends.ravel(), minlength=len(self._at)), 1)
 
-        def look(own: np.ndarray) -> _Look:
-            return self._look(own, rows[tree.query(self._xy[own], min(_AROUND, len(rows)))[1]], then)
-
-        looks = on_cores(look, np.array_split(stakes, len(stakes) // _BATCH + 1), _BATCH_S)
-        sure, faint = Seams.joined([each.sure for each in looks]), Seams.joined([each.faint for each in looks])
+        sure, faint, unsure, wide, settled = self._beside_wide_gaps(stakes, rows, then)
         field = np.union1d(sure.stake, faint.stake[share(np.isin(ends[::-1], sure.stake))[faint.stake] >= _AMONG])
         link = self._links.pairs.searchsorted(faint.pair)
         faint = faint.take(np.isin([faint.stake, self._links.a[link], self._links.b[link]], field).sum(axis=0) >= 2)
-        settled = np.concatenate([each.settled for each in looks])
-        unsure = [each.unsure for each in looks]
-        return Seams.joined([sure, faint, *unsure]), settled[share(np.isin(live, rows))[settled] >= _MOST]
+        return Seams.joined([wide, sure, faint, unsure]), settled[share(np.isin(live, rows))[settled] >= _MOST]
 
     def suspects(self, found: Mapping[float, Seams], visits_s: Sequence[float]) -> Suspects:
         """The links of the seams that were `found` at each time. One that shows since a crew's visit is newer than it.
@@ -141,6 +148,23 @@ class SeamSearch:
         rows = np.flatnonzero(np.isfinite(found_s))
         return Suspects(np.tile(rows, 2), np.append(sound_s[rows], found_s[rows]), np.tile(since_s[rows], 2))
 
+    def _beside_wide_gaps(self, stakes: np.ndarray, rows: np.ndarray, then: _Levels) -> _Look:
+        """By these links; and where a window holds a wide gap, again without those across it."""
+
+        def windows(stakes: np.ndarray, rows: np.ndarray) -> np.ndarray:
+            return rows[cKDTree(self._middles[rows]).query(self._xy[stakes], min(_AROUND, len(rows)))[1]]
+
+        def look(stakes: np.ndarray, near: np.ndarray) -> _Look:
+            batches = np.array_split(np.arange(len(stakes)), len(stakes) // _BATCH + 1)
+            return _Look.joined(on_cores(lambda own: self._look(stakes[own], near[own], then), batches, _BATCH_S))
+
+        first = look(stakes, near := windows(stakes, rows))
+        across = self._links.pairs.searchsorted(first.wide.pair)
+        beside, rows = stakes[np.isin(near, across).any(axis=1)], np.setdiff1d(rows, across)
+        if not len(beside) or len(rows) < _FEWEST_AROUND:
+            return first
+        return _Look.joined([first.without(beside), look(beside, windows(beside, rows))])
+
     def _look(self, stakes: np.ndarray, near: np.ndarray, then: _Levels) -> _Look:
         links, now = self._links, self._now
         a, b = (self._at[end[near]] - self._at[stakes, None] for end in (links.a, links.b))
@@ -152,7 +176,7 @@ class SeamSearch:
         is_asked = is_used.sum(axis=1) >= _FEWEST_AROUND
         is_still = is_asked & ((is_used & (np.abs(grown_m) > _JUMP_M)).sum(axis=1) < 2)
         if not len(own := np.flatnonzero(is_asked & ~is_still)):
-            return _Look(none := Seams.joined([]), none, none, stakes[is_still])
+            return _Look(none := Seams.joined([]), none, none, none, stakes[is_still])
 
         growth_m, variance = grown_m / share, self._sigma_m**2 * (1 / now.results[near] + 1 / then.results[near])
         error_m = np.sqrt(variance + _MODEL_ERROR_M**2 + (_UNSTEADY * (share - 1) * growth_m) ** 2)
@@ -168,6 +192,8 @@ class SeamSearch:
             return (fits.jump_m > np.maximum(_JUMP_M, sure_m))[:, None] & is_across
 
         is_barred, is_faint = parted(least_m), parted(_AMONG_SIGMAS * fits.jump_error_m)
+        is_wide = parted(np.maximum(_WIDE_M, least_m))
+        is_wide |= is_wide.any(axis=1, keepdims=True) & fits.is_across & (away <= 2 * _CORE) & (grown_m[own] > _WIDE_M)
         is_unsure = fits.is_unsure & (away <= _CORE)
         away[grown_m[own] < _ROOM_M / 2] = np.inf
         may_be_field = spread_m > _ROOM_M / 2
@@ -183,7 +209,7 @@ class SeamSearch:
             sound = then.t_s[link], then.range_m[link]
             return Seams(stakes[own[window]], links.pairs[link], *sound, grown, np.full(len(link), is_shown))
 
-        return _Look(seams(is_barred), seams(is_faint), seams(is_unsure, False), stakes[is_still])
+        return _Look(seams(is_barred), seams(is_faint), seams(is_unsure, False), seams(is_wide), stakes[is_still])
 
 
 def _by_their_stakes(stepped_s: np.ndarray, links: Histories, is_read: np.ndarray, stakes: int) -> np.ndarray:
