@@ -14,9 +14,6 @@ _FLOW_TERMS = np.repeat([3, 9, 17], [3, 6, 8])  # for each, how many a flow of i
 _LINKS_A_TERM = 2.5  # fewer links get a flow of a lower degree
 _NEWTON_STEPS = 4
 _PLACE_M = 0.4  # the error of a stake's place among its neighbours, in each axis
-_BEYOND_CUBIC = 0.05  # the size of a flow's quartic terms, as a share of its quadratic ones
-_BEND_SIGMAS = 3.0  # of their noise are taken off those
-_GAPS_BEND_M = 0.15  # a gap of a few metres bends the fitted flow by about so much
 _FEWEST_ACROSS = 3
 _HARMLESS_M = 0.3  # the line that is sought is the one whose banks have most surely parted by more
 # A gap of 2 m is ruled out where no line's jump, with one error more, reaches this. Among others it is fitted as
@@ -57,7 +54,6 @@ class _Flow(NamedTuple):
     effects: np.ndarray  # of each term on each link's weighted growth
     data: np.ndarray
     was: np.ndarray  # each link's direction before it, as a complex unit
-    bend_m: np.ndarray  # the usual size of its quadratic terms, beyond what noise or a gap gives them
 
 
 def fit_windows(windows: Windows) -> Fits:
@@ -98,22 +94,20 @@ def least_grain(windows: Windows, precision: np.ndarray) -> np.ndarray:
 def _cubic_flow(windows: Windows) -> _Flow:
     """By Gauss-Newton steps, since a season's shear turns links by tens of degrees."""
     _, _, span_m, growth_m, weight = windows
-    motions = _motions(windows, 1, 2, 3)
+    motions = _motions(windows)
     motions = motions[..., [2, 1, *range(3, motions.shape[-1])]] * _are_fitted(weight)[:, None]  # but for a turn
     moved_m = np.zeros_like(span_m)
     for _ in range(_NEWTON_STEPS):
         was = np.exp(1j * np.angle(span_m - moved_m))
         effects = (motions * (weight / was)[..., None]).real
         data = weight * (growth_m - np.abs(span_m) + (span_m / was).real)
-        terms_m = (spread := np.linalg.inv(effects.mT @ effects + _ridge(weight))) @ (effects.mT @ data[..., None])
+        terms_m = np.linalg.solve(effects.mT @ effects + _ridge(weight), effects.mT @ data[..., None])
         moved_m = (motions @ terms_m)[..., 0]
-    beyond_noise = terms_m[..., 0] ** 2 - _BEND_SIGMAS**2 * spread.diagonal(axis1=1, axis2=2)
-    bend_m = np.sqrt(np.maximum(beyond_noise[:, _FLOW_TERMS == 9], 0).mean(axis=1))
-    return _Flow(effects, data, was, np.maximum(bend_m - _GAPS_BEND_M, 0))
+    return _Flow(effects, data, was)
 
 
 def _covariance(windows: Windows, flow: _Flow) -> np.ndarray:
-    """Of the weighted growths: their noise, the errors of their stakes' places, and what no cubic flow follows.
+    """Of the weighted growths: their noise, and the errors of their stakes' places.
 
     A wrong place gives a link a wrong direction, which matters as far as the flow has turned that link.
     """
@@ -121,15 +115,14 @@ def _covariance(windows: Windows, flow: _Flow) -> np.ndarray:
     turned = _PLACE_M * weight * (span_m / np.abs(span_m) - flow.was)
     a_to_b = (a[:, :, None] == b[:, None]).astype(int)
     shared = (a[:, :, None] == a[:, None]) - a_to_b - a_to_b.mT + (b[:, :, None] == b[:, None])
-    bent = (_motions(windows, 4) * (_BEYOND_CUBIC * flow.bend_m[:, None] * weight / flow.was)[..., None]).real
-    return np.eye(a.shape[1]) + shared * (turned[:, :, None] * turned[:, None].conj()).real + bent @ bent.mT
+    return np.eye(a.shape[1]) + shared * (turned[:, :, None] * turned[:, None].conj()).real
 
 
-def _motions(windows: Windows, *degrees: int) -> np.ndarray:
-    """Of each link's end b from its end a, by each polynomial term of these degrees: in x, and then in y."""
-    powers = [(of_x, degree - of_x) for degree in degrees for of_x in range(degree + 1)]
+def _motions(windows: Windows) -> np.ndarray:
+    """Of each link's end b from its end a, by each term of a cubic: in x, and then in y."""
+    powers = [(of_x, degree - of_x) for degree in (1, 2, 3) for of_x in range(degree + 1)]
     ends = np.stack([windows.a, windows.b])
-    x, y = (np.cumprod([np.ones(ends.shape), *[each] * max(degrees)], axis=0) for each in (ends.real, ends.imag))
+    x, y = (np.cumprod([np.ones(ends.shape), *[each] * 3], axis=0) for each in (ends.real, ends.imag))
     terms = [np.diff(x[of_x] * y[of_y], axis=0)[0] for of_x, of_y in powers]
     return np.stack([term * way for term in terms for way in (1, 1j)], axis=-1)
 
