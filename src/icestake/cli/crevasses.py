@@ -9,6 +9,10 @@ import click
 from icestake.cli._field import OUT_FILE, at_option, describe, printable, progress, runs_argument
 
 _LINKS_SHOWN = 15
+_CANNOT_TELL = (
+    "Ranges cannot tell a gap from ice that stretches between the same two rows of stakes, as at a gentle brink.\n"
+    "Only a crew can. A suspected line may also come of moved stakes, rough ice or a change of slope."
+)
 
 
 @click.command()
@@ -56,6 +60,8 @@ def command(runs: tuple[Path, ...], out: Path | None, as_json: bool, at: str | N
     click.echo(f"\nOpen crevasses: {moment.crevasse_count(crevasses)}")
     for line in lines:
         _print_line(line, survey.when(line["first_seen_s"]))
+    if lines:
+        click.echo(_CANNOT_TELL)
     if not len(links):
         click.echo("No link has two readings yet.")
         return

@@ -141,7 +141,7 @@ def _doubted_on_a_brink(sighting: Sighting, ranging: Ranging, t_s: float) -> Sig
 def _through_nudges(
     ranging: Ranging, cuts: Cuts, steps: Steps, search: Search, range_m: float, around: np.ndarray | None
 ) -> list[list[Sighting]]:
-    """A line whose stakes were nudged may be drawn along the wrong lane. It is sought again, and then only suspected."""
+    """A line whose stakes were nudged may run along the wrong lane. So it is only suspected, and sought again."""
     sure, doubted, nudged = list[list[Sighting]](), list[list[Sighting]](), list[Cuts]()
     for found in _in_each_part(ranging, cuts, steps, search, range_m, around):
         own = [(each, find_nudges(each.banks, ranging.links, ranging.sigma_m)[1]) for each in found]

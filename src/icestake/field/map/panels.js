@@ -135,7 +135,7 @@ function describeCrevasse(survey, frame, key) {
   if (!known) return { ...about, facts: [["State", "not listed at this time"]] };
   const cm = (rate) => (100 * rate).toFixed(1);
   const facts = [
-    ["State", known.state + (known.state === "suspected" ? ": replanted stakes or rough ice would give the same readings" : "")],
+    ["State", known.state + (known.state === "suspected" ? ": replanted stakes, rough ice or a brink would give the same readings" : "")],
     ["Opened", `${metres(known.opening_m)} (${known.opening_low_m.toFixed(2)} to ${known.opening_high_m.toFixed(2)})`],
     ...(known.unmeasured ? [["Missing", known.unmeasured]] : []),
     ["Rate", known.has_rate ? `${cm(known.rate_m_per_day)} cm/day (${cm(known.low_m_per_day)} to ${cm(known.high_m_per_day)})` : "not known"],
