@@ -86,7 +86,8 @@ I take most of the 1,665 names in the full run for the storm's rim too, but did 
 - Listeners are placed between rounds 25 and 100. Only shorter offers, or slots that listeners reserve, could shorten that much.
 - **A crowd that is wiped reopens more slowly than before.** When half of 120 lose their disks, and 52 rounds later the rest, 78% are usable 57 rounds on, where 87% were. Its open share is 0.31, and was 0.36.
   One seed of that test now misses `recovery` in four draws of four, where three were allowed. In one the median reach was 4.68 m against 4.39.
-  A restart elects anew, so some old links lead to stakes that are now listeners. The whole crowd is also still hushed for 35 rounds after a wipe, though the air is idle for half of them.
+  A restart elects anew, so some old links lead to stakes that are now listeners, and new members spend 15 rounds' bytes on new readings. Neither earlier repeats nor more beliefs mended that.
+  The whole crowd is also still hushed for 35 rounds after a wipe, though the air is idle for half of them.
 - A listener that joins because it stands clear was not weighed by itself. The rule for a backbone that dies has only a test of its own.
 
 **Tests.** `tests/stake/radio/test_backbone.py`.
