@@ -33,7 +33,7 @@ YIELD_ROUNDS = 10  # to the refills and beliefs that follow a restart
 MOST_LIMITS = 4  # a stake takes spares up to so many times its limit, over the root of the hops that they have come
 FAR_HOPS = 9  # any further count as so many
 DISTRICT_HOPS, DISTANT_LIMITS = 25, 0.5  # from beyond the first, only a stake that holds under the second takes them
-WORTHWHILE_ROOM = 64
+WORTHWHILE_ROOM, JUST_COLLECTED = 64, 64
 _NO_ROOM = "it has no room for more spare copies, so lost stakes' readings are on fewer disks; collect them"
 
 _Ends = tuple[int, int]
@@ -81,6 +81,7 @@ class Spares:
         self.is_short = False  # of room, since the last collection
         self._unsaid: dict[_Topic, _Unsaid] = {}  # in the order of saying
         self._said = _Held()  # of missing peers' logs, since a neighbour last restarted
+        self._collected: set[Reading] = set()  # the newest that the last crew took, which may still be on the air
         self._last_heard: Sequence[wire.Spare] = ()  # held so that `wire` need not unpack them for the next hearer
         self._note(disk.log(own_address), is_held=True)
 
@@ -130,7 +131,8 @@ class Spares:
         for relays in sorted({new[each] - 1 for each in stored} - {-1}):
             self._plan([each for each in stored if new[each] == relays + 1], relays, SAYINGS - 1, now_s)
         with suppress(DiskError):  # nothing rests on these, so the next commit of readings can report it
-            self._store((each for each in overheard if each not in self._quiet), is_quiet=True)
+            unknown = (each for each in overheard if each not in self._quiet and each not in self._collected)
+            self._store(unknown, is_quiet=True)
             if len(self._quiet.hashes) > MOST_QUIET:
                 self._make_room(now_s)
         return [_NO_ROOM] if self.is_short and not was_short else []
@@ -145,7 +147,7 @@ class Spares:
         """These are collected, from any log."""
         if spares := [entry for entry in entries if entry.peer == self._own]:
             self._drop(spares)
-            self.is_short = False
+            self.is_short, self._collected = False, {entry.reading for entry in spares[-JUST_COLLECTED:]}
         for peer, reading, _, _ in entries if self._unsaid else ():
             for is_local in (True, False) if peer == self._own else (True,):
                 self._count((_ends(reading), is_local), [reading], MOST_TRIES)
