@@ -268,7 +268,7 @@ class Run:
         if not (is_sound and shape.intersects(shapely.box(*survey.box))):
             raise UserError("the hazard lies outside the survey; give it in the survey's x and y")
         marked = barred_by(outlines_of(shape)).buffer(width_m / 2 * survey.map_scale, quad_segs=4)
-        name = hazard_files.record_hazard(survey.runs, t_s, note, marked)
+        name = hazard_files.record_hazard(survey.runs, t_s, note, marked & shapely.box(*survey.box))
         survey.recorded = hazard_files.read_hazards(survey.runs)
         return name
 
