@@ -36,6 +36,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Open bugs, and their tests](project/open-bugs-and-their-tests.md)
 - [Packages by role, in the field's terms](project/regrouping.md)
 - [Realistic defaults](project/realistic-defaults.md)
+- [Regions that nothing can check](project/regions-that-nothing-can-check.md)
 - [Role packages, and a cache keyed on the whole package](project/role-packages-and-the-kernel-cache.md)
 - [Tests that a busy machine cannot fail](project/steady-tests.md)
 - [Tests that passed at 0.7.0, and now fail](project/what-wider-regions-broke.md)
@@ -64,8 +65,10 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A GPS stake that no patch holds](localization/outposts.md)
 - [A moat around a wide net](localization/a-moat-around-a-wide-net.md)
 - [A narrow traverse bends out of its regions](localization/a-traverse-bends.md)
+- [A neck in a crowd](localization/a-neck-in-a-crowd.md)
 - [A patient patch stays a source](localization/a-patient-patch-stays-a-source.md)
 - [A span's bend has two witnesses](localization/a-spans-bend-has-two-witnesses.md)
+- [A sprint to the first map](localization/a-sprint-to-the-first-map.md)
 - [A spur that would not fall quiet](localization/a-spur-that-would-not-fall-quiet.md)
 - [A wiped district took its mirror image](localization/a-mirror-behind-unranged-stakes.md)
 - [Aligned particles, against reweighted BP and covariance intersection](localization/aligned-particles-against-reweighting-and-intersection.md)
@@ -98,6 +101,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [The defence against loops, off and on](localization/defence-against-loops.md)
 - [The defence against mirrors, off and on](localization/defence-against-mirrors.md)
 - [Thin ground has several causes](localization/thin-ground-has-several-causes.md)
+- [Two baselines on a scarce radio](localization/two-baselines-on-a-scarce-radio.md)
 - [Two long paths that agree](localization/two-long-paths-that-agree.md)
 - [Two rows a few metres apart](localization/two-rows-a-few-metres-apart.md)
 - [Vectors far from GPS, and the width that no stake knows](localization/vectors-far-from-gps.md)
@@ -130,6 +134,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [All receivers locked out](receivers/all-receivers-locked-out.md)
 - [Baselines are sharper than they say, and three receivers still stay closed](receivers/baselines-are-sharper-than-they-say.md)
 - [Doubting a receiver](receivers/receiver-integrity.md)
+- [Few proven receivers need no doubt](receivers/few-proven-receivers.md)
 - [Garbled baselines crashed a GPS stake](receivers/a-verdict-that-was-no-number.md)
 - [GPS errors that last for hours](receivers/slow-gps-errors.md)
 - [Holding a receiver's doubt as a bound gains nothing](receivers/a-receivers-doubt-as-a-bound.md)
@@ -164,6 +169,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A flood of bars silenced the stakes that carried it](faults/a-flood-of-bars-silenced-stakes.md)
 - [A group carried out of earshot](faults/a-group-carried-out-of-earshot.md)
 - [A heading that was measured elsewhere](faults/a-borrowed-heading.md)
+- [A lean in a silence](faults/a-lean-in-a-silence.md)
 - [A move between two askings of a log](faults/a-move-between-a-logs-askings.md)
 - [A moved group's old baselines](faults/a-moved-groups-old-baselines.md)
 - [A narrow gap restarted its banks](faults/a-narrow-gap-restarted-its-banks.md)
@@ -204,6 +210,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Naming a move without a new place](faults/a-move-without-a-new-place.md)
 - [New links put off the watch on the old ones](faults/new-links-put-off-the-watch.md)
 - [No roll call: in an outage of GPS, a lost link closes both sides](faults/no-roll-call.md)
+- [No sprint after a storm](faults/no-sprint-after-a-storm.md)
 - [One move restarts a logged survey](faults/one-move-restarts-a-logged-survey.md)
 - [One stake's shift names the rest of its group](faults/a-shift-names-its-companions.md)
 - [Only a stake's own ranges or fixes restart it](faults/only-its-own-ranges-restart-a-stake.md)
@@ -219,6 +226,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [The defences against storms, off and on](faults/defence-against-storms.md)
 - [The new place names a move](faults/the-new-place-names-a-move.md)
 - [Time out of contact is no evidence](faults/time-out-of-contact-is-no-evidence.md)
+- [Tracks that believe the bound, and jumps that pass for a speed](faults/tracks-that-believe-the-bound.md)
 - [Two meshes that meet](faults/two-meshes-that-meet.md)
 - [What a replanted pair left behind, and why a spur turned](faults/what-a-replanted-pair-left-behind.md)
 - [What a stake remembers over a restart](faults/restarts.md)
@@ -227,6 +235,8 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 
 - [A byte budget that needs no disk](radio/budget-without-a-disk.md)
 - [A byte that cost a link](radio/a-byte-that-cost-a-link.md)
+- [A closed backbone](radio/a-closed-backbone.md)
+- [A crowd's checks used up its hubs' answers](radio/a-storm-of-answers.md)
 - [A jammed crowd starved itself](radio/a-jammed-crowd-starved-itself.md)
 - [A plain restart closed a crowd for 70 to 90 rounds](radio/a-restart-hushed-a-crowd.md)
 - [A recorded frame passed 29 hours later](radio/a-recording-passed-a-day-later.md)
@@ -235,6 +245,8 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Frames in other units passed the checksum](radio/frames-in-other-units.md)
 - [Handhelds starved the survey, so services now have shares](radio/handhelds-starved-the-survey.md)
 - [Links that cannot be ranged](radio/links-that-cannot-be-ranged.md)
+- [One flood, with an urgent class](radio/one-flood.md)
+- [One table of priorities shares the bytes](radio/one-table-of-priorities.md)
 - [One transmitter, which cannot pass the budget](radio/one-transmitter.md)
 - [Peers beside a dense net](radio/peers-beside-a-dense-net.md)
 - [Peers that can be ranged](radio/peers-that-can-be-ranged.md)
@@ -242,6 +254,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Real stakes take no head start](radio/real-stakes-take-no-head-start.md)
 - [Sifting a crowd delayed a new peer](radio/sifting-delayed-a-peer.md)
 - [Stakes that expect collisions](radio/stakes-that-expect-collisions.md)
+- [Steps are what the first hour lacks](radio/steps-are-what-the-first-hour-lacks.md)
 - [Taking turns](radio/taking-turns.md)
 - [The far end pays for its answers](radio/answers-have-a-cost.md)
 - [The head start rests on the word of planting](radio/the-head-start-rests-on-the-word-of-planting.md)
@@ -263,12 +276,14 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A recorded claim won at a lone boot](clocks/a-recorded-claim-won.md)
 - [A restart's age allows for any downtime](clocks/the-age-allows-for-any-downtime.md)
 - [A step back to after the last entry went unseen](clocks/the-last-wake-is-noted.md)
+- [A vigil from the first rounds](clocks/a-vigil-from-the-first-rounds.md)
 - [A vigil until the proof](clocks/a-vigil-until-the-proof.md)
 - [A waiting submission was dated by a wrong clock](clocks/submissions-dated-by-a-wrong-clock.md)
 - [A wiped stake that was a turn ahead came back late](clocks/a-wiped-stake-that-was-a-turn-ahead-came-back-late.md)
 - [A wrong clock with a lost disk](clocks/lost-disk-and-wrong-clock.md)
 - [Age between rare fixes](clocks/age-between-rare-fixes.md)
 - [Clocks that were wrong alike dated a survey for good](clocks/receivers-overrule-clocks.md)
+- [Evidence that an unproven clock dated](clocks/evidence-that-an-unproven-clock-dated.md)
 - [Guessed times outvoted sound clocks](clocks/guesses-outvoted-sound-clocks.md)
 - [No reading before the time is proved](clocks/no-reading-before-the-time-is-proved.md)
 - [One time that never jumps](clocks/survey-time.md)
@@ -305,6 +320,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Acknowledging on a scarce radio](readings/acknowledging-on-a-scarce-radio.md)
 - [An acknowledgement could be lost for good, or come from the wrong stake](readings/acknowledgements-lost-or-false.md)
 - [An upgrade overfilled real stakes' logs](readings/an-upgrade-overfilled-logs.md)
+- [Both ends' neighbours keep a reading](readings/both-ends-neighbours-keep-it.md)
 - [Damage that SQLite does not report](readings/damage-that-sqlite-hides.md)
 - [Damage to the last write passed for a power cut](readings/damage-to-the-last-write.md)
 - [Dead stakes made the rest dearer, and full logs looked like lost stakes](readings/dead-stakes-for-weeks.md)
@@ -315,6 +331,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Late refills, exempt losses and the scarcest radios](readings/late-refills-and-exempt-losses.md)
 - [Logs were sized by the data sheet, whatever their links delivered](readings/measured-delivery.md)
 - [Normal points](readings/normal-points.md)
+- [Old submissions waited behind refills](readings/old-submissions-waited-behind-refills.md)
 - [One bad row discarded a whole disk](readings/damage-discarded-a-whole-disk.md)
 - [One link took all the room, and a restart began a refill again](readings/one-link-took-all-the-room.md)
 - [One second in two lives](readings/one-second-in-two-lives.md)
@@ -345,6 +362,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [`readings` missed a loss in four more ways](hosts/one-rule-for-lost-disks.md)
 - [`readings` omitted disks without a word](hosts/readings-omitted-disks.md)
 - [`retire` and `replace` ousted machines that still ran](hosts/ousting-machines-that-still-ran.md)
+- [`run` kept each reading in one file](hosts/twins-under-run.md)
 - [`status` was quadratic in folders](hosts/status-was-quadratic-in-folders.md)
 - [`submit` said "refused" while its host restarted](hosts/refused-while-restarting.md)
 - [A `chmod` passed for a restore](hosts/a-chmod-passed-for-a-restore.md)
@@ -400,6 +418,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [An empty host opened its ground before it had its readings back](hosts/an-empty-host-opened-its-ground.md)
 - [An I/O error while disks were copied ended a host](hosts/an-io-error-while-disks-were-copied.md)
 - [An old `--data` folder replaced a lone host's newer disks](hosts/an-old-data-folder-replaced-newer-disks.md)
+- [An upgraded run collected one reading under two ids](hosts/two-ids-after-an-upgrade.md)
 - [Answering `ask` on a busy host](hosts/asking-a-busy-host.md)
 - [Busy hosts](hosts/busy-hosts.md)
 - [Collected readings went with their folder](hosts/collected-readings-went-with-their-folder.md)
@@ -438,6 +457,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Retired hosts that reached only each other went on granting keys](hosts/ousted-hosts-granted-keys.md)
 - [Retirements, racks and reboots under client load](hosts/hosts-retired-under-load.md)
 - [Some of a host's state was not in its mirrored log](hosts/what-the-world-used-up.md)
+- [Spares take over a dead machine, under leases](hosts/spares-and-leases.md)
 - [Stand-ins kept their copies for good](hosts/stand-ins-kept-their-copies.md)
 - [The disks that a stop saved were trusted too little, and too long](hosts/disks-saved-at-a-stop.md)
 - [The refusal of a key rested on mere votes](hosts/a-refusal-rested-on-mere-votes.md)
@@ -461,6 +481,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Eleven days of `season-small`](engines/eleven-days-of-a-season.md)
 - [Engines that follow events](engines/engines-that-follow-events.md)
 - [Four seconds of a full disk ended the survey](engines/full-run-disk.md)
+- [One planner chooses every wake](engines/one-planner.md)
 - [One schedule for turns, a low gear and sleep](engines/one-schedule.md)
 - [Pacing real processes](engines/pacing.md)
 - [Pickles were loaded from other people's folders](engines/pickles-from-other-peoples-folders.md)
@@ -524,6 +545,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A crevasse's bar followed its stakes, or a guessed speed](crevasses/a-bar-is-swept-to-the-speed-bound.md)
 - [A crevasse's width faded as readings grew](crevasses/a-width-that-faded.md)
 - [A cut after a pause](crevasses/a-cut-after-a-pause.md)
+- [A dead stake closes only a small disc](crevasses/a-small-disc-for-a-dead-stake.md)
 - [A field of slow crevasses was clear for six days](crevasses/a-field-of-crevasses-was-clear-for-a-week.md)
 - [A full log hid gaps, so logs were allowed to overfill](crevasses/a-full-log-hid-gaps.md)
 - [A gap that a crew had taped was ignored](crevasses/a-taped-gap-was-ignored.md)
@@ -546,6 +568,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A replanting lost a crevasse's width](crevasses/a-replanting-lost-a-width.md)
 - [A route could lie wholly inside a gap that had silenced its far bank](crevasses/a-gap-that-silenced-its-bank.md)
 - [A snapshot dropped submitted readings, and changed others](crevasses/a-snapshot-changed-submitted-readings.md)
+- [A verdict that bytes could not pay for](crevasses/a-verdict-that-bytes-could-not-pay-for.md)
 - [A width is the sum of what was measured between moves](crevasses/widths-are-summed-between-moves.md)
 - [A withdrawn cut hid a leap from the central map](crevasses/a-withdrawn-cut-hid-a-leap.md)
 - [An edge that only slid was listed as a short crack](crevasses/a-sliding-edge-was-a-short-crack.md)
@@ -635,6 +658,13 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [The page's slider disagreed with the commands](routes/the-pages-past.md)
 - [What counts as clear ground](routes/uncertain-zones.md)
 
+## Hazards, reports, briefings and upkeep
+
+- [A recorded hazard rides with the ice](survey/a-hazard-rides-with-the-ice.md)
+- [Intervals for the client: strain, velocity, length and daily growth](survey/intervals-for-the-client.md)
+- [What a team carries](survey/what-a-team-carries.md)
+- [Where to plant next, and writing off the dead](survey/where-to-plant-next.md)
+
 ## Handhelds
 
 - [A crack's first news had no bytes](handhelds/a-cracks-first-news-had-no-bytes.md)
@@ -661,6 +691,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A standing warning about a route hid a new cut](handhelds/a-standing-warning-hid-a-new-cut.md)
 - [A suspicion that came too early is forgotten](handhelds/a-suspicion-that-came-too-early.md)
 - [A way stayed open round the end of a tear](handhelds/a-neck-beside-a-tear.md)
+- [A wipe hid a gap after a day](handhelds/a-wipe-hid-a-gap-after-a-day.md)
 - [An emulated handheld took late frames for fresh](handhelds/late-frames-passed-for-fresh.md)
 - [An unusable stake stood on clear ground for an hour, with no fault](handhelds/a-stake-that-never-gave-a-word.md)
 - [Clear ground is a lease](handhelds/clear-ground-is-a-lease.md)
@@ -675,10 +706,13 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Old maps that passed for new](handhelds/old-maps-that-passed-for-new.md)
 - [One dead stake and a restart closed a survey for good](handhelds/a-dead-stakes-place-was-forgotten.md)
 - [Restarts and wipes made the stakes forget a crevasse](handhelds/bars-that-only-memory-held.md)
+- [Slow gaps of 2 m were clear by radio alone](handhelds/slow-gaps-were-clear-by-radio.md)
 - [Stakes cannot doze under a standing handheld](handhelds/no-dozing-under-a-handheld.md)
 - [Stakes that no word knew of stood on clear ground](handhelds/stakes-that-no-word-knew-of.md)
+- [Teams that drive, and the ahead share](handhelds/teams-that-drive.md)
 - [The rim's word goes inwards](handhelds/a-rims-word-goes-inwards.md)
 - [Two crevasses that handhelds missed](handhelds/crevasses-that-handhelds-miss.md)
+- [Words that found no bytes](handhelds/words-that-found-no-bytes.md)
 
 ## Real stakes and the office
 
@@ -784,6 +818,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Inputs that nothing checked](planning/inputs-that-nothing-checked.md)
 - [Old pyramids hid a steep step](planning/old-pyramids-hid-a-steep-step.md)
 - [One survey could get two datum transformations](planning/two-datum-transformations.md)
+- [Planning a part of a glacier, for a season](planning/a-part-and-a-season.md)
 - [Reading tables as spreadsheets save them](planning/reading-tables.md)
 - [Swapped axes put a Swiss survey in the Atlantic](planning/swapped-axes.md)
 - [Three more guesses about ground files](planning/three-more-guesses-about-ground-files.md)
