@@ -13,6 +13,7 @@ from icestake.stake.bootstrap.path_lengths import hop_noise
 from icestake.stake.bootstrap.pose import Pose
 from icestake.stake.bootstrap.resection import has_news
 from icestake.stake.bp import strain
+from icestake.stake.bp.mode import Mode, coast
 from icestake.stake.core.gaussian import mahalanobis2, norm2
 from icestake.stake.core.particles import new_clouds
 from icestake.stake.core.range_model import fault_log_odds
@@ -47,6 +48,7 @@ def _rehearse() -> Script:
     mahalanobis2(1.0, 0.0j, 0.0j)  # only stakes whose evidence disagrees call it from Python
     fault_log_odds(0.0, 1.0, 0.05, 3.0)  # only GPS stakes with weak ties do
     norm2(0.0j)  # only stakes between anchors in a line do
+    coast(Mode(new_clouds()).clouds, 1.0, 0.1, 0.1)  # only stakes that leave out a step do
     empty = np.zeros((0, 0))
     has_news(empty, empty, empty, empty, 0.0, 0.0)  # only stakes among many links do
     hop_noise(np.zeros(8, complex), 1.0)  # only stakes at a neck do
