@@ -26,3 +26,8 @@ It cannot. `test_in_an_outage_the_side_that_stays_hears...` runs that history, a
 So the test now asks that both sides are covered, and that the side which stayed opens with the first fixes.
 
 **Tests.** `test_isolation.py::test_a_group_that_takes_all_its_anchors_along...` was the expected failure.
+
+## News that came late
+
+A receiver that is carried along stamps its last fix for some rounds more, and one stake of its group could get that stamp four rounds after the others. It then claimed its old place for 33 rounds, in two draws of six.
+A stake that hears that a peer is adrift now waits only 16 rounds from its own last news, unless loss is heavy. None of those six draws misses. The test is `two_receivers_that_stop_as_they_are_carried_along`.

@@ -47,7 +47,7 @@ def test_two_first_baselines_give_no_lobes_for_as_long_as_a_third_takes_on_a_sca
             cloud[0] = truth + 25 * side
         return 0.0, 2
 
-    anchors._resect, anchors._first_resected = resect, math.inf
+    anchors._resect, anchors._first_resected, anchors._firm_until = resect, math.inf, 0
     assert all(net.run(1).covered(INNER) for _ in range(3 * CHECK_ROUNDS))
     assert len(anchors.images) == 2
 

@@ -1,6 +1,8 @@
 """The `moved` alarm about stakes that stand where they were planted."""
 
-from dataclasses import replace
+import shutil
+
+import pytest
 
 from icestake.record.reader import Record
 from icestake.world.scenario import load_scenario
@@ -30,11 +32,25 @@ def test_a_moved_group_gives_up_its_place_though_its_neighbours_take_the_move_fo
     assert report.promises["honest"].holds and not named, report.text()
 
 
-def test_every_stake_of_a_moved_group_raises_the_alarm_before_it_is_usable_again(tmp_path):
-    scenario = load_scenario(CASES / "moved-beside-a-pause" / "scenario.toml")
-    scenario = replace(scenario, duration_s=110 * scenario.round_s)
-    usable = judged(scenario, tmp_path).scores.usable
-    alarms = [row for row in Record(tmp_path).table("alarms").to_pylist() if row["kind"] == "moved" and row["raised"]]
-    for row in scenario.faults[0].stakes:
-        named_s = [each["t_s"] for each in alarms if each["about"] == scenario.stakes.ids[row]]
-        assert named_s and not usable[70 : int(min(named_s) // scenario.round_s), row].any()
+@pytest.fixture(scope="module")
+def moved_for_70_rounds(tmp_path_factory):
+    """For each moved stake, the round in which it was first named, and whether it was usable in each round."""
+    folder = tmp_path_factory.mktemp("moved")
+    path = shutil.copytree(CASES / "moved-beside-a-pause", folder / "case") / "scenario.toml"
+    path.write_text(path.read_text().replace("duration_s = 4800", "duration_s = 6600"))
+    scenario = load_scenario(path)
+    usable, named = judged(scenario, folder / "run").scores.usable, {}
+    for row in Record(folder / "run").table("alarms").sort_by("t_s").to_pylist():
+        if row["kind"] == "moved" and row["raised"]:
+            named.setdefault(row["about"], int(row["t_s"] // scenario.round_s))
+    assert len(usable) == 110
+    return [(named.get(scenario.stakes.ids[row]), usable[:, row]) for row in scenario.faults[0].stakes]
+
+
+def test_every_stake_of_a_moved_group_raises_the_alarm_before_it_is_usable_again(moved_for_70_rounds):
+    assert not any(usable[70:named].any() for named, usable in moved_for_70_rounds)
+    assert sum(usable[-1] for _, usable in moved_for_70_rounds) >= 3
+
+
+def test_every_stake_of_a_moved_group_is_named_within_70_rounds(moved_for_70_rounds):
+    assert all(named for named, _ in moved_for_70_rounds)

@@ -49,11 +49,13 @@ class IsolationMonitor:
         self._heard_s = self._news_s = -math.inf  # of any peer, and of an anchor
         self._company_s = math.inf  # since when it has heard peers. Silence or a pause is no sign of a move
         self._is_adrift = False
+        self._is_seconded = False  # a peer has waited in full. This stake may only have had the last news late
         self._flood: Flood[Loss] = Flood(TOPIC, outbox, lambda _: self._is_adrift)
         self.wants_ranges = False  # a peer has fallen silent, and only ranging all links can show why
 
     def hear(self, _: Peer, body: bytes) -> None:
         if body and body[0] & CUT_OFF:
+            self._is_seconded = not self._neighbours.rangeability.is_lossy
             self._flood.take(Loss(body[0] & (CUT_OFF | SEVERED)))
 
     def may_be_adrift(self, now_s: float) -> bool:
@@ -65,12 +67,14 @@ class IsolationMonitor:
             self._company_s = heard_s
         if news_s > self._news_s:
             self._flood.forget(None)
+            self._is_seconded = False
         self._heard_s, self._news_s, self.wants_ranges = heard_s, news_s, False
         if now_s - news_s < NO_NEWS * absent_s:
             self._repeat_news(now_s)
         if not self._flood and now_s - news_s >= SILENT * absent_s:
             self._review_links(now_s, absent_s)
-        waits = (SILENT if loss.version & SEVERED else NO_NEWS for loss in self._flood)
+        usual = TOGETHER if self._is_seconded else NO_NEWS
+        waits = (SILENT if loss.version & SEVERED else usual for loss in self._flood)
         self._is_adrift = any(now_s - news_s >= wait * absent_s for wait in waits)
         self._flood.review()
         return self._is_adrift
