@@ -245,7 +245,7 @@ class Neighbours:
 
     def _loser_to(self, stranger: Peer, now_s: float, is_fresh: bool) -> Peer | None:
         if self.backbone.is_listener:
-            return self._listeners_loser_to(stranger, now_s)
+            return self._listeners_loser_to(stranger, now_s, is_fresh)
         outranks = self.outranks(stranger.address, stranger.has_gps, stranger.spacing)
         if self.rangeability.is_doubted and not stranger.is_proven:
             last = self.peers[self._highest]
@@ -256,17 +256,19 @@ class Neighbours:
             return self._first_absent(now_s) or self.peers[self._highest]
         return None
 
-    def _listeners_loser_to(self, stranger: Peer, now_s: float) -> Peer | None:
+    def _listeners_loser_to(self, stranger: Peer, now_s: float, is_fresh: bool) -> Peer | None:
         """A listener keeps whom it heard first, or all would fill the logs of the same lowest addresses."""
         is_fit = (stranger.is_proven or not self.rangeability.is_doubted) and not stranger.is_full
         losers = self._weak_peers() if is_fit else []
         if not losers and stranger.address in self._strays:
             losers = [peer for peer in self.peers.values() if peer.link is None]
-        if not losers and self.turns(VACANCY_ROUNDS):  # its own time out of contact costs no peer its link
-            missed = (each for each in self.peers.values() if self.absent(each, now_s))
-            losers = [each for each in missed if not each.link or self.absent(each, self._noted_s)]
-            losers = [each for each in losers if now_s - each.awaited_s > self.absent_s]
-        return max(losers, key=lambda peer: (peer.tries, peer.address), default=None)
+        if losers or not (is_fresh and self.vacancy(now_s)):
+            return max(losers, key=lambda peer: (peer.tries, peer.address), default=None)
+        return next((peer for peer in self.peers.values() if self._is_gone(peer, now_s)), None)
+
+    def _is_gone(self, peer: Peer, now_s: float) -> bool:
+        """The stake's own time out of contact costs no peer its link."""
+        return self.absent(peer, self._noted_s if peer.link else now_s) and now_s - peer.awaited_s > self.absent_s
 
     def _weak_peers(self) -> list[Peer]:
         """Those that give way to any stake that answers. In a crowd that takes more, or all would choose otherwise."""
