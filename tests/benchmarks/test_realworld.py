@@ -3,7 +3,6 @@ import pytest
 from benchmarks.realworld import CASES, LEAST_USABLE, NEEDS_DATA, make_case, run_case
 from benchmarks.trial import DATA
 from icestake.world.scenario import load_scenario
-from tests.open_bugs.marks import expect_failure
 
 needs_data = pytest.mark.skipif(not DATA.is_dir(), reason="the real data are not part of the repository")
 
@@ -21,9 +20,8 @@ def test_worse_hardware_is_hidden_from_the_stakes(tmp_path):
 
 
 @needs_data
-def test_the_real_mesh_is_placed_honestly(request):
+def test_the_real_mesh_is_placed_honestly():
     trial = run_case("michigan", seed=1, stakes=100, data=DATA, keep=None, workers=1)
     assert not trial.broken, trial.breaches()
     assert trial.figures["placed"] == 7
-    expect_failure(request, "among few receivers, two regions of seven pass 5 m")
     assert trial.figures["usable"] >= LEAST_USABLE
