@@ -5,12 +5,13 @@ The hosts and a spare are real, on this machine's loopback addresses. docs/hosts
 
 import json
 import os
-import select
+import selectors
 import signal
 import socket
 import subprocess
 import sys
 import time
+from collections import Counter
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from multiprocessing import Pool
@@ -26,6 +27,7 @@ from icestake.world.placement import place
 from icestake.world.scenario import load_scenario
 
 _CALM_S, _AFTER_S, _PATIENCE_S = 20.0, 60.0, 300.0
+_CLIENTS = 500  # each has a socket, whose queue may hold only ten replies
 _REPEAT_S, _LOST_S = 0.02, 5.0
 
 
@@ -33,8 +35,13 @@ def ask_at_a_rate(runs: list[Path], stakes: list[str], rate: float, until_s: flo
     """When each `ask` was due, and how long it took; infinite if it failed. They are repeated as a client's are."""
     controls = [json.loads((run / client.CONTROL_FILE).read_bytes()) for run in runs]
     draw, due_s, calls, waiting = np.random.default_rng(1), time.time(), [], {}
-    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK) as end:
-        end.bind("")
+    with ExitStack() as stack:
+        ready, delays = stack.enter_context(selectors.DefaultSelector()), Counter()
+        ends = [stack.enter_context(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)) for _ in range(_CLIENTS)]
+        for end in ends:
+            end.bind("")
+            end.setblocking(False)
+            ready.register(end, selectors.EVENT_READ)
         while (now_s := time.time()) < until_s or waiting:
             while due_s <= min(now_s, until_s):
                 control, stake = controls[draw.integers(len(runs))], stakes[int(len(stakes) * draw.random() ** 3)]
@@ -44,15 +51,20 @@ def ask_at_a_rate(runs: list[Path], stakes: list[str], rate: float, until_s: flo
                 due_s += draw.exponential(1 / rate)
             for number, each in [each for each in waiting.items() if each[1][0] <= now_s]:
                 each[:2] = now_s + each[1], min(2 * each[1], 0.5)
-                with suppress(OSError):
-                    end.sendto(*each[2:])
+                try:
+                    ends[number % _CLIENTS].sendto(*each[2:])
+                except OSError:
+                    delays["the host's queue is full"] += 1
                 if now_s - calls[number][0] > _LOST_S:
                     del waiting[number]
-            select.select([end], [], [], 0.001)
-            with suppress(BlockingIOError):
-                while reply := json.loads(end.recv(client.REPLY_BYTES)):
-                    if "done" in reply and waiting.pop(reply["call"], None):
-                        calls[reply["call"]][1] = time.time() - calls[reply["call"]][0]
+            for key, _ in ready.select(0.001):
+                reply = json.loads(key.fileobj.recv(client.REPLY_BYTES))
+                if "done" in reply and waiting.pop(reply["call"], None):
+                    calls[reply["call"]][1] = time.time() - calls[reply["call"]][0]
+                elif "waiting" in reply:
+                    delays[reply["waiting"] or "the stake has yet to answer"] += 1
+    for cause, count in delays.most_common(4):
+        click.echo(f"{count:,} times, {cause}")
     return np.array(calls)
 
 
