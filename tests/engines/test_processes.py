@@ -16,7 +16,7 @@ from click.testing import CliRunner
 
 from icestake.cli import main
 from icestake.engines.host import client, system
-from icestake.engines.host.capacity import STAKE_BYTES
+from icestake.engines.host.capacity import STAKE_BYTES, TWIN_MEMORY_BYTES
 from icestake.engines.host.forkserver.heap import HAS_IMMORTALS
 from icestake.errors import UserError
 from icestake.record.reader import Record
@@ -188,7 +188,7 @@ def test_a_real_stake_takes_under_four_mib_late_in_a_run(own_bytes):
 
 
 def test_a_real_stake_takes_less_than_a_machine_must_have_for_it(own_bytes):
-    assert own_bytes < STAKE_BYTES
+    assert own_bytes < STAKE_BYTES + TWIN_MEMORY_BYTES
 
 
 @pytest.fixture(scope="module")

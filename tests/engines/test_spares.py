@@ -91,3 +91,17 @@ def test_a_host_without_a_lease_runs_no_round_and_answers_nobody_until_it_hears_
         answer(run, "s4", thawed_s)
         hosts.stop()
     assert not [row for row in estimates(run)["s4"] if stopped_s + 60 < row["t_s"] < thawed_s]
+
+
+def test_a_spare_that_was_never_needed_ends_with_the_run_and_its_folder_does_no_harm(tmp_path):
+    """The run is over before any host could have been silent for long enough."""
+    with fleet(tmp_path, write(tmp_path / "scenario", line(6), duration_s=2400), 3, SPEEDUP, spares=1) as hosts:
+        hosts.start(3)
+        for host in hosts.hosts.values():
+            host.finish()
+    runs = hosts.runs[::-1]
+    assert "takes over" not in hosts.hosts[3].output and gather(runs).doubts == gather(runs[1:]).doubts
+    for command in ("status", "check"):
+        with_it, without = (cli(command, *given, "--json") for given in (runs, runs[1:]))
+        assert with_it.exit_code == without.exit_code
+        assert with_it.output.replace(str(runs[0]), str(runs[1])) == without.output

@@ -11,13 +11,13 @@ from contextlib import suppress
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
-from click.testing import CliRunner
 
-from icestake.cli import main
+from icestake.engines.processes import run_processes
 from icestake.engines.sim import checkpoints, pickling, run_sim
 from icestake.engines.sim.share import Share
 from icestake.errors import UserError
 from icestake.record.check import check_runs
+from icestake.world.run_folder import start_run
 from icestake.world.scenario import load_scenario
 from tests.engines.sim.test_run import table
 from tests.world.support import DEFAULTS, every_fault, fault, field, make, write
@@ -146,9 +146,13 @@ def test_what_cannot_lead_to_the_same_rows_is_refused_and_left_alone(tmp_path, m
     assert rows(out) == before and before["disks"]
 
 
-def test_only_the_sim_resumes(tmp_path):
-    result = CliRunner().invoke(main, ["run", "demo", "--out", str(tmp_path / "run"), "--resume"])
-    assert result.exit_code == 2 and "--engine sim" in result.output and not (tmp_path / "run").exists()
+def test_processes_do_not_resume_a_sim(tmp_path):
+    scenario, run = write(tmp_path, field(9), duration_s=60), tmp_path / "run"
+    start_run(load_scenario(scenario), run, {"engine": "sim"})
+    before = sorted(run.rglob("*"))
+    with pytest.raises(UserError, match="a different engine"):
+        run_processes(load_scenario(scenario), run, resume=True)
+    assert sorted(run.rglob("*")) == before
 
 
 def test_views_still_share_their_arrays_memory(tmp_path):

@@ -15,6 +15,7 @@ from icestake.engines.machine import MIB, free_memory_bytes, free_processes, rai
 from icestake.errors import UserError
 
 STAKE_BYTES = (4.0 if HAS_IMMORTALS else 7.0) * MIB  # at the peak, in the cold start
+TWIN_MEMORY_BYTES = 0.35 * MIB  # more, for a stake whose readings no other machine copies
 _EMULATOR_BYTES = 40 * MIB
 _ZYGOTE_BYTES = 300 * MIB
 _DISK_BYTES = 128 << 10  # a SQLite file with its logs
@@ -53,7 +54,8 @@ def check_capacity(share: Share) -> None:
 
 def _needs(share: Share) -> Iterator[Need]:
     stakes, emulators = len(share.rows), share.emulators
-    memory_bytes = stakes * STAKE_BYTES + emulators * _EMULATOR_BYTES + _ZYGOTE_BYTES
+    stake_bytes = STAKE_BYTES + TWIN_MEMORY_BYTES * (share.host_count == 1)
+    memory_bytes = stakes * stake_bytes + emulators * _EMULATOR_BYTES + _ZYGOTE_BYTES
     remedy = "" if HAS_IMMORTALS else "two fifths less under Python 3.12 or 3.13"
     yield Need("memory", memory_bytes / MIB, free_memory_bytes() / MIB, " MiB", remedy)
     yield Need("processes", stakes + 2 * emulators + _SPARE, free_processes(), "", "see pid_max, pids.max, ulimit -u")
