@@ -6,6 +6,7 @@ to a stake's traffic does the same, so one that has no meaning shows as a draw d
 A test that `rates.toml` lists runs on its first `draws` draws, and may miss in `misses` of them. That is as many as
 release 0.10.0 has, and it may only fall. With `known_misses`, a count up to that is an expected
 failure. A miss is never excused if one of its runs broke a promise other than `recovery`, or had an unsafe handheld.
+A test that looks at a map itself states its safety with `must`, which no rate excuses either.
 
     pytest --draws 8 TEST     # counts the misses, and prints the test's entry
     pytest --draw 3 TEST      # runs one draw, to trace it
@@ -22,6 +23,11 @@ from _pytest.skipping import xfailed_key
 
 RATES = tomllib.loads(Path(__file__).with_suffix(".toml").read_text())
 CHANCE = "WAKE", "LOSS", "JITTER", "DUPLICATE", "DUPLICATE_LAG", "NOISE", "GLITCH", "GLITCH_VALUE", "EXCHANGE", "TURN"
+
+
+def must(holds, what):
+    if not holds:
+        pytest.fail(f"it must hold in every draw that {what}")
 
 
 def pytest_addoption(parser):

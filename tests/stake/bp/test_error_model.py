@@ -57,8 +57,7 @@ def test_an_image_that_moves_a_stake_far_does_not_make_it_usable_until_its_peers
         return b"" if kind == wire.BELIEF else body
 
     net.tamper = lambda name, frames: rewritten(frames, unplaced) if name == MIDDLE else frames
-    net.run(6).stakes[MIDDLE].belief.errors._doubt_m2 = 0.0  # left by whichever links went last
-    assert net.run(6).is_open(MIDDLE)
+    assert net.run(12).is_open(MIDDLE)
     show_images(net, [50.0], sigma_m=0.8)
     assert not net.run(20).covered(MIDDLE)
     assert reach_m(net.estimate(MIDDLE)) > 5.0

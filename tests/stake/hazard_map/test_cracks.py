@@ -14,6 +14,7 @@ from icestake.record.alarms import standing_alarms
 from icestake.record.handhelds import read_handhelds
 from icestake.record.reader import Record
 from icestake.stake.hazard_map.amnesia import Amnesia
+from tests.rates import must
 from tests.world.support import make
 
 HOUR_S, COLUMNS, ROWS = 3600, 8, 6
@@ -151,12 +152,11 @@ def test_a_gap_that_tears_every_link_is_barred_within_30_rounds_500_m_away(tmp_p
     run_sim(scenario, run := tmp_path / "run", 1)
     clear = [shapely.from_wkb(row["clear"]) for row in read_handhelds([run])["team"]][number - 61 :]
     line = shapely.LineString([(x, -99), (x, 999)])
-    assert clear[0].intersection(line).length > 80 and clear[-1].area > 40_000
-    assert not any(each.intersection(line).length for each in clear[30:])
+    must(not any(each.intersection(line).length for each in clear[30:]), "the handheld bars the gap")
     cuts = [each for each in standing_alarms(Record(run), (number + 30) * 60) if each.kind == "cut"]
-    assert len(cuts) >= 15 and all(
-        (stakes[int(each.stake[1:])]["x"] < x) != (stakes[int(each.about[1:])]["x"] < x) for each in cuts
-    )
+    across = [(stakes[int(each.stake[1:])]["x"] < x) != (stakes[int(each.about[1:])]["x"] < x) for each in cuts]
+    must(len(cuts) >= 15 and all(across), "the links across the gap are cut, and no others")
+    assert clear[0].intersection(line).length > 80 and clear[-1].area > 40_000
 
 
 def test_a_gap_that_closes_is_clear_again(tmp_path):

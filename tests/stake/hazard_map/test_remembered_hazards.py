@@ -5,7 +5,31 @@ import shapely
 from shapely.affinity import translate
 
 from icestake.field.survey import Survey
+from tests.open_bugs.marks import expect_failure
 from tests.stake.hazard_map.test_cracks import BANKS, HOUR_S, LINE, Glacier, crash, move
+
+
+def wiped_district(folder, gap_h, wipe_h, on_h, hours, round_s=60):
+    """What a new handheld shows. Only stakes over two ranges east of the gap keep their disks."""
+    near, far = {"box": [-99, -99, 400, 999]}, {"box": [400, -99, 999, 999]}
+    faults = [move([3, 0], hour=gap_h), crash(wipe_h, "empty", near), crash(wipe_h, "keep", far)]
+    glacier = Glacier(folder, hours, faults, on_h=on_h, columns=12, round_s=round_s)
+    assert not Survey([glacier.run]).at().ground().clear.intersection(LINE).length
+    return glacier.clear(on_h)
+
+
+@pytest.mark.usefixtures("vouching_after_wipes")
+def test_a_new_handheld_is_told_of_a_wiped_districts_gap_before_it_is_shown_that_ground(tmp_path, request):
+    shown = wiped_district(tmp_path, 1, 2, 3, 4.2)
+    assert shown[-1].area and not shown[-1].intersection(LINE).length
+    expect_failure(request, "wiped stakes vouch a few rounds before the bar that they inherit is drawn")
+    assert not any(clear.intersection(LINE).length for clear in shown)
+
+
+def test_a_gap_whose_district_was_wiped_in_the_surveys_first_hour_is_not_shown_as_clear(tmp_path, request):
+    shown = wiped_district(tmp_path, 0.55, 0.75, 3, 4.2)
+    expect_failure(request, "an empty disk in the first hour is taken for a late start")
+    assert not any(clear.intersection(LINE).length for clear in shown)
 
 
 @pytest.mark.parametrize(
@@ -17,13 +41,8 @@ from tests.stake.hazard_map.test_cracks import BANKS, HOUR_S, LINE, Glacier, cra
 def test_a_new_handheld_bars_a_gap_whose_district_was_wiped_while_all_other_stakes_restarted(
     tmp_path, gap_h, wipe_h, on_h, hours, round_s
 ):
-    """Only stakes over two ranges east of it keep their disks."""
-    near, far = {"box": [-99, -99, 400, 999]}, {"box": [400, -99, 999, 999]}
-    faults = [move([3, 0], hour=gap_h), crash(wipe_h, "empty", near), crash(wipe_h, "keep", far)]
-    glacier = Glacier(tmp_path, hours, faults, on_h=on_h, columns=12, round_s=round_s)
-    assert not Survey([glacier.run]).at().ground().clear.intersection(LINE).length
-    assert not any(clear.intersection(LINE).length for clear in glacier.clear(on_h))
-    assert glacier.clear(on_h)[-1].area
+    shown = wiped_district(tmp_path, gap_h, wipe_h, on_h, hours, round_s)
+    assert shown[-1].area and not any(clear.intersection(LINE).length for clear in shown)
 
 
 @pytest.mark.usefixtures("vouching_after_wipes")

@@ -13,7 +13,7 @@ from icestake.record.alarms import standing_alarms
 from icestake.record.reader import Record
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.hazard_map.unranged import UnrangedLinks
-from tests.open_bugs.marks import expect_failure
+from tests.rates import must
 from tests.stake.hazard_map.test_cracks import EAST, HOUR_S, LINE, Glacier, move
 from tests.stake.net import MODEL
 from tests.stake.plots import Plot
@@ -21,13 +21,13 @@ from tests.stake.plots import Plot
 RADIOS = {"radio": {"range_m": 120}, "ranging": {"range_m": 90}}
 
 
-def test_a_gap_that_ends_all_ranging_is_barred_though_frames_still_cross_it(tmp_path, request):
+def test_a_gap_that_ends_all_ranging_is_barred_though_frames_still_cross_it(tmp_path):
     glacier = Glacier(tmp_path, 3.8, [move([65, 0], hour=2.6)], **RADIOS)
-    assert not any(clear.intersection(LINE).length for clear in glacier.clear(3.1))
+    must(not any(clear.intersection(LINE).length for clear in glacier.clear(3.1)), "the handheld bars the gap")
     before, after = (each.ground().clear for each in Survey([glacier.run]).moments([2.6 * HOUR_S, 3.1 * HOUR_S]))
-    assert before.intersection(LINE).length > 200 and not after.intersects(shapely.box(189, 0, 200, 220))
-    assert glacier.clear(3.1)[-1].area > 8_000
-    expect_failure(request, "the far bank has no place, so ground is barred round each stake that hears it")
+    is_barred = before.intersection(LINE).length > 200 and not after.intersects(shapely.box(189, 0, 200, 220))
+    must(is_barred, "the field tools bar it")
+    must(glacier.clear(3.1)[-1].area > 8_000, "the handheld still shows other ground")
     glacier.assert_barred_from(3.1)
 
 

@@ -58,9 +58,6 @@ def test_both_ends_of_a_link_keep_its_readings_while_a_restarted_crowd_chooses_i
     assert len(ends) > 100 and all(one.readings[:1] == other.readings[:1] for one, other in ends)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="beside a tight net, the last stake can need over 25 rounds to reopen"
-)
 def test_a_survey_with_a_tight_net_is_back_within_25_rounds(open_by):
     assert open_by[25]
 
