@@ -521,23 +521,35 @@ class Moment:
         return held_places(self.stakes, self.vanished, self._trail)
 
     @cached_property
-    def _vanished_bars(self) -> dict[str, Bar]:
+    def _gone_s(self) -> dict[str, float]:
         survey, t_s = self.survey, self.t_s
-        past = {then_s: survey.places_at(then_s) for then_s in search_times(min(t_s, survey.latest_s))}
-        past[t_s] = self.places
         visits_s = {
             *(each.t_s for each in in_force(survey.inspections, t_s)),
             *write_offs(survey.inspections, t_s).values(),
         }
         visits = sorted(visits_s), self._was_gone
-        since_s = vanished_since_s(self.stakes, self.vanished, survey.links, self._alarms, t_s, survey.round_s, *visits)
+        return vanished_since_s(self.stakes, self.vanished, survey.links, self._alarms, t_s, survey.round_s, *visits)
+
+    @cached_property
+    def _enclosed(self) -> dict[int, shapely.Geometry]:
         gone, xy = self.stakes.take(self.vanished), np.full(self.places.shape, np.nan)
         xy[self.stakes.stake[self.usable]] = self.places[self.stakes.stake[self.usable]]
         xy[self.stakes.stake[[*self._held]]] = shapely.get_coordinates(shapely.centroid([*self._held.values()]))
-        enclosed = enclosed_ground(gone, np.array([*since_s.values()]), survey.ranging, self._trail, xy)
-        known = survey.sheet, past, self._held, enclosed
+        return enclosed_ground(gone, np.array([*self._gone_s.values()]), self.survey.ranging, self._trail, xy)
+
+    @cached_property
+    def _vanished_bars(self) -> dict[str, Bar]:
+        survey, t_s = self.survey, self.t_s
+        past = {then_s: survey.places_at(then_s) for then_s in search_times(min(t_s, survey.latest_s))}
+        known = survey.sheet, past | {t_s: self.places}, self._held, self._enclosed
         hazards = vanished_hazards(self.stakes, self.vanished, survey.links, t_s, *known)
-        return {each.name: Bar(each.area, since_s[each.name]) for each in hazards}
+        return {each.name: Bar(each.area, self._gone_s[each.name]) for each in hazards}
+
+    @property
+    def _ringed(self) -> list[int]:
+        """The vanished stakes that are enclosed on every side, so that no gap has torn their links."""
+        bars, names = self._vanished_bars, self.stakes.names
+        return [at for at, ring in self._enclosed.items() if names[at] in bars and ring.covers(bars[names[at]].area)]
 
     @cached_property
     def _unheard(self) -> np.ndarray:
@@ -590,8 +602,9 @@ class Moment:
         survey, links = self.survey, self.survey.ranging.links
         cut_s = cut_since_s(links, self._unanswered, self.stakes.names)
         torn = torn_links(survey.ranging, self.t_s, self._places_of_banks(cut_s), survey.range_m, cut_s)
-        is_explained = np.isin([links.a, links.b], self.written_off).any(axis=0) & (self._missed_s <= cut_s)
-        torn = torn.take(~(is_explained & np.isfinite(cut_s))[torn.link])  # cut only when its written-off end died
+        is_forsaken = (self._missed_s <= cut_s) & np.isfinite(cut_s)  # cut only when an end died
+        is_explained = is_forsaken & np.isin([links.a, links.b], [*self.written_off, *self._ringed]).any(axis=0)
+        torn = torn.take(~is_explained[torn.link])
         torn = torn._replace(since_s=np.minimum(torn.since_s, self._missed_s[torn.link]))  # a later `cut` is no news
         once_cut_s = cut_since_s(links, survey.link_alarms.raised(self.t_s), self.stakes.names)
         parted = parted_links(links, self.t_s, self._trail, once_cut_s, survey.map_scale)
@@ -606,7 +619,13 @@ class Moment:
             bar for each in dated if len(each.link) for bar in link_bars(each, links, self._trail, shapely.Polygon())
         ]
         bars = [bar._replace(shows_a_gap=bool(np.isinf(self._missed_s[bar.links]).all())) for bar in bars]
-        return bars + self._silenced(cut_s)
+        bars = [self._less_enclosed(bar) if is_forsaken[bar.links].all() else bar for bar in bars]
+        return [bar for bar in bars if not bar.area.is_empty] + self._silenced(cut_s)
+
+    def _less_enclosed(self, bar: Bar) -> Bar:
+        links = self.survey.ranging.links
+        rings = [self._enclosed.get(end) for end in (*links.a[bar.links], *links.b[bar.links])]
+        return bar._replace(area=reduce(shapely.difference, filter(None, rings), bar.area))
 
     def _silenced(self, cut_s: np.ndarray) -> list[Bar]:
         """Past the record's end every stake is unheard, which says nothing of it."""

@@ -1,11 +1,13 @@
 """A stake that vanishes bars a wide disc, and then only its place if the links round it have held."""
 
 import numpy as np
+import pyarrow as pa
 import pytest
 import shapely
 
 from benchmarks import staged
 from icestake.field.survey import Survey
+from icestake.record.tables import SCHEMAS, part_path, write_part
 from tests.field.support import HOUR_S, write
 
 XY = staged.grid(7, 7, np.random.default_rng(3), 0.2)
@@ -82,3 +84,16 @@ def test_a_dead_stake_stays_in_its_bar_though_a_crew_sets_all_others_back_twice(
         tmp_path, lambda hour: flowed(hour) - EAST * back_m * np.digitize(hour, (300, 600)), [960]
     )
     assert area.contains(place.buffer(10))
+
+
+@pytest.mark.parametrize("dead", [DEAD, 3], ids=["inland", "at the edge"])
+def test_the_cut_alarms_about_a_dead_stake_bar_no_ground_that_its_neighbours_links_go_round(tmp_path, dead):
+    run = write(tmp_path, flowed, 240, runs=lambda hour: (np.arange(len(XY)) != dead) | (hour < DIES_H))
+    peers = [f"S{row}" for row in np.flatnonzero(np.hypot(*(XY - XY[dead]).T) < 90) if row != dead]
+    cut = {"t_s": (DIES_H + 1) * HOUR_S, "about": f"S{dead}", "kind": "cut", "raised": True}
+    alarms = pa.Table.from_pylist([cut | {"stake": peer} for peer in peers], SCHEMAS["alarms"])
+    write_part(part_path(run, "alarms", "cuts"), alarms)
+    for moment in Survey([run]).moments([(DIES_H + 2) * HOUR_S, 240 * HOUR_S]):
+        inland = shapely.Point(flowed(moment.t_s / HOUR_S)[dead] + 45 * EAST)
+        assert (clear := moment.ground().clear).area > 20_000
+        assert clear.contains(inland) == (moment.t_s == 240 * HOUR_S)

@@ -15,6 +15,7 @@ from icestake.kernel_cache import cached_kernel
 from icestake.stake.ports import DAY_S
 
 _NEIGHBOURS = 3  # intervals on each side. Their median slope keeps a change of pace, and ignores another leap
+_VAGUE = 0.1  # times as sure as the surest slope. Readings that are minutes apart give any slope, and would win
 _SHEAR = 0.1  # of the fastest that two stakes can part: the standard deviation of a rate that no readings show
 _STEP_M, _STEP_SIGMAS = 1.0, 4.0  # a leap that passes both is a step
 
@@ -57,20 +58,24 @@ def _measure(
     size_m: np.ndarray,
     sigma_m: np.ndarray,
 ) -> None:
-    slopes = np.empty(2 * _NEIGHBOURS)
+    slopes, weights = np.empty(2 * _NEIGHBOURS), np.empty(2 * _NEIGHBOURS + 1)
     for link in range(len(offsets) - 1):
         start, stop = offsets[link], offsets[link + 1] - 1
         for row in range(start, stop):
-            count, weight = 0, 0.0
-            for other in range(max(start, row - _NEIGHBOURS), min(stop, row + _NEIGHBOURS + 1)):
-                span_s = t_s[other + 1] - t_s[other]
-                if other == row or span_s <= 0:
+            first, end = max(start, row - _NEIGHBOURS), min(stop, row + _NEIGHBOURS + 1)
+            count, weight, most = 0, 0.0, 0.0
+            for other in range(first, end):
+                span_s = (t_s[other + 1] - t_s[other]) * (other != row)
+                weights[other - first] = span_s / np.sqrt(variances[other] + variances[other + 1])
+                most = max(most, weights[other - first])
+            for other in range(first, end):
+                if weights[other - first] <= _VAGUE * most:
                     continue
-                slope, at = (range_m[other + 1] - range_m[other]) / span_s, count
+                slope, at = (range_m[other + 1] - range_m[other]) / (t_s[other + 1] - t_s[other]), count
                 while at and slopes[at - 1] > slope:  # an insertion sort
                     slopes[at], at = slopes[at - 1], at - 1
                 slopes[at], count = slope, count + 1
-                weight += span_s / np.sqrt(variances[other] + variances[other + 1])
+                weight += weights[other - first]
             # The median's precision is 2 / pi times the square of the summed reciprocal errors, over their number.
             precision = 2 / np.pi * weight**2 / max(count, 1)
             variance, span_s = 1 / (precision + 1 / shear_m_per_s**2), t_s[row + 1] - t_s[row]

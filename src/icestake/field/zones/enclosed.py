@@ -20,6 +20,7 @@ _EVE_S = DAY_S  # a gap may have taken so long to undermine a stake
 _READ_AGAIN = 2  # readings after it went. The first may be a mean of results from before
 _MOST_ERROR_M = 0.5  # a link that has a less certain change, as over a long pause, shows nothing
 _GROWN_M, _GROWN_SIGMAS, _FEWEST_GROWN = 0.3, 3.5, 2
+_BY_CHANCE = 0.02  # of a crowd's hundreds of links may seem to grow. A gap crosses a quarter
 _SLIP_M, _UNSTEADY = 2.5, 0.25  # the errors of places, and the share by which the ice's speed may differ
 
 
@@ -74,4 +75,4 @@ def _held_together(leaps: Leaps, since_s: float) -> np.ndarray:
 
     has_grown = any_of(leaps.size_m > np.maximum(_GROWN_M, _GROWN_SIGMAS * leaps.sigma_m))
     is_read = (first <= last) & (last + _READ_AGAIN < stop) & ~any_of(leaps.sigma_m > _MOST_ERROR_M)
-    return is_read & ~has_grown & (has_grown.sum() < _FEWEST_GROWN)
+    return is_read & ~has_grown & (has_grown.sum() < max(_FEWEST_GROWN, _BY_CHANCE * len(links)))
