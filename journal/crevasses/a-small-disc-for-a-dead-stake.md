@@ -25,6 +25,10 @@ those between the stake's peers that were read before it went and twice since. T
 The living stakes inside those bars fell to 0.2% of all, on both days. Three bars in four are under 650 m², where each was 6,000. The 248 dead stakes all lay at least 8.5 m inside their bars.
 The work takes 3 ms for each dead stake.
 
+**What real stakes added.** At rounds of a minute, the neighbours' `cut` alarms about a dead stake stood for good, and their links barred about 2 ha more. Staged records have no alarms, so they hid that.
+Those bars now lose the enclosed ground too. And among a crowd's 366 links, three grew by chance, so the two links that keep the wide bar must also be 2% of all.
+With both changes, day 7 of [a crowd's season](../engines/two-small-seasons.md) went from 0.71 clear to 0.95. A death in a crowd still closes a quarter of that small survey for two days.
+
 The dead still count against the clear share, which a season therefore cannot bring above 0.90.
 
 **Tests.** `tests/field/zones/test_dead_stakes.py`.

@@ -17,7 +17,7 @@ from icestake.field.survey import sensitivity_text
 
 _CHART_S = 0.3  # roughly, to draw one
 _STATES = {
-    "suspected": "Replanted stakes or rough ice would give the same readings, so its width may be none.",
+    "suspected": "Replanted stakes, rough ice or a brink would give the same readings, so its width may be none.",
     "closed": "It has closed again.",
 }
 _READING = (

@@ -1,0 +1,27 @@
+# A small move stayed in a crevasse's width
+
+Entry: new
+
+It settles the known issue "A small move spoils a crevasse's width".
+
+**A wrong belief.** That issue said that a row moved by under 1.5 m spoils a width for a day or two, in one answer of 50. But the benchmark drew moves of 2 to 15 m.
+With a kind of its own (`python -m benchmarks.replanting --move "a row, a little"`, 0.5 to 1.5 m), 28 of 70 intervals missed, and most of them for good. A crevasse of 2.8 m read 0.44 m two weeks later.
+
+**Cause.** Moves were found link by link, from steps of a metre. Smaller ones went into the width. A row that was moved towards the gap also drew a clearer line in the lane behind it, which then replaced the true one.
+
+**Fix.** `crevasses/nudges.py` fits a step to every link of the banks, every six hours. No gap shortens links within a bank while it lengthens those across, or the other way round.
+So a move is where at least four such links step against those across, besides the links of the two stakes with most, which may only be on the wrong bank.
+
+| step, on the same 70 answers | a metre off | width outside | wrong state | true line lost |
+| --- | --- | --- | --- | --- |
+| before | 21 | 28 | 5 | 0 |
+| the measure is cut there, as at any move | 6 | 2 | 2 | 4 |
+| the search is repeated with those cuts, and its first line is only suspected; four links suffice, not five | 0 | 0 | 0 | 0 |
+@NUDGE@
+
+A slab that slid gives the same ranges as a row that was moved. So the value leaves the step out, and the interval allows for it: its median span grew from 1.2 to 2.1 m.
+
+**What failed.** Judging a move's size by its median step took moves of 6 to 8 m for small ones, and made their crevasses `suspected`. It now goes by the widest tenth.
+A rule that suspected any line narrower than half its step was dropped, since the search already does that.
+
+**Test.** `test_a_row_that_is_moved_by_about_a_metre_changes_neither_the_width_nor_the_state`.

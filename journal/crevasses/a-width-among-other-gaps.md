@@ -1,0 +1,23 @@
+# A width among other gaps read half the truth
+
+Entry: R42
+
+**Problem.** A width was what the banks had parted by beyond the flow, and the fit takes unlisted gaps beside a line for stretching. [Earlier work](lines-that-rough-ice-draws.md#widths-that-read-low) had raised only the top of the interval.
+`python -m benchmarks.widths` now stages gaps of 1.2 to 2.5 m. With a gap in every lane, 15 of 20 values were under two thirds of the truth, and the least was 0.21 of it.
+
+**Fix.** The short links across a line hold little ice and no second gap. So where a line is faint, or its banks are uneven, the value is at least the median growth of the shorter half of its square links, less shear.
+The bottom of the interval is still the fit's. A clear line between smooth banks is measured as before.
+
+| least and median value, as shares of the truth | before | after | on fresh seeds |
+| --- | --- | --- | --- |
+@WIDTHS@
+
+| option | |
+| --- | --- |
+| The upper quartile of the short links | The least was 0.92 with a gap in every lane, but a short gap in shear read up to 1.2. It is the larger error for a lone gap on ice that stretches. |
+| Keep the cap of three times the fit | One line stayed at 0.62. The cap is now five times. |
+| Fit further lines beside the first | Not built. A line's angle is known to about 0.1 rad, which would put their stakes on the wrong banks. |
+
+**Cost.** A lone, faint gap on ice that really stretches reads high, by that strain over about 35 m. The ranges cannot tell it from a field, and it is the safer error.
+
+**Test.** `test_a_width_reads_neither_low_among_other_gaps_nor_high_on_ice_that_stretches`.
