@@ -2,7 +2,7 @@
 
 Entry: new
 
-It settles the known issue "A small move spoils a crevasse's width".
+It narrows the known issue "A small move spoils a crevasse's width".
 
 **A wrong belief.** That issue said that a row moved by under 1.5 m spoils a width for a day or two, in one answer of 50. But the benchmark drew moves of 2 to 15 m.
 With a kind of its own (`python -m benchmarks.replanting --move "a row, a little"`, 0.5 to 1.5 m), 28 of 70 intervals missed, and most of them for good. A crevasse of 2.8 m read 0.44 m two weeks later.
@@ -17,7 +17,10 @@ So a move is where at least four such links step against those across, besides t
 | before | 21 | 28 | 5 | 0 |
 | the measure is cut there, as at any move | 6 | 2 | 2 | 4 |
 | the search is repeated with those cuts, and its first line is only suspected; four links suffice, not five | 0 | 0 | 0 | 0 |
-@NUDGE@
+| the same on twelve fresh seeds, of 60 answers | 3 | 4 | 4 | 0 |
+
+So it is not settled. Four of those seeds had a wrong answer, three of them for one asking only, and one for good.
+A short line has too few links behind it to show the move. In that last seed the doubted line also outranked the true one, so it now comes last. That mended one of its five answers.
 
 A slab that slid gives the same ranges as a row that was moved. So the value leaves the step out, and the interval allows for it: its median span grew from 1.2 to 2.1 m.
 

@@ -54,3 +54,9 @@ def test_a_line_on_a_brink_is_only_suspected(seed):
 def test_a_crevasse_on_an_even_slope_is_measured():
     (found,) = over_a_brink(1, 5.1, 0.05)
     assert found.state == "opening" and found.opening_m.low <= 0.6 <= found.opening_m.high
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A small move spoils a crevasse's width")
+def test_a_small_move_that_few_links_show_changes_no_width(tmp_path):
+    scenario = load_scenario(replanting.draw(110, "a row, a little").write(tmp_path))
+    assert not [*replanting.faults_of(scenario, 18 * DAY_S, replanting.staged_lists(scenario)(18 * DAY_S))]

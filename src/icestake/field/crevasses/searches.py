@@ -146,7 +146,7 @@ def _through_nudges(
     for found in _in_each_part(ranging, cuts, steps, search, range_m, around):
         own = [(each, find_nudges(each.banks, ranging.links, ranging.sigma_m)[1]) for each in found]
         sure.append([each for each, its in own if not len(its.link)])
-        doubted.append([each._replace(is_faint=True, strength=1.0) for each, its in own if len(its.link)])
+        doubted.append([each._replace(is_faint=True, strength=0.0) for each, its in own if len(its.link)])
         nudged += [its for _, its in own if len(its.link)]
     if not nudged:
         return sure
