@@ -61,10 +61,12 @@ In a real season of 70 stakes, one look on day 50 closed 27% where it had closed
 | usable stakes on clear ground, sound valleys | 40% | 55% |
 | the same, sound pieces of the Aletsch | 33% | 34% |
 | gaps of 2 m with a clear part, valleys | not run | 0 of 87 |
-| single gaps of 2 m, the Aletsch | not run | 0 of 40 |
+| the same, the Aletsch | not run | 0 of 82 |
 | gaps of 1 m with a clear part, valleys | 9 of 87, 461 m | 10 of 87, 431 m |
 
 **The Aletsch gained nothing.** Its flow is truly rough, and the earlier doubt took back what the dead stakes gave.
+
+In 21 fresh stories of `python -m benchmarks.gaps --tempo season`, no gap was open on the central map, and none was false. Of 323 listed intervals, 318 held. Only two of its stories with real stakes were run, of ten hours each, and no map had an open gap.
 
 ## What 0.80 would take
 
