@@ -11,7 +11,6 @@ from benchmarks.instrument_faults import WIDE_SEEDS
 from benchmarks.trial import run_trial
 from icestake.world.builtin import Layout, Survey, survey
 from icestake.world.scenario import load_scenario
-from tests.open_bugs.marks import expect_failure
 
 STAKES = 120
 
@@ -23,13 +22,8 @@ def test_random_faults_break_no_promise(seed):
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3, WIDE_SEEDS + 1, WIDE_SEEDS + 2, WIDE_SEEDS + 3])
-def test_random_faults_of_instruments_too_break_no_promise(seed, request):
+def test_random_faults_of_instruments_too_break_no_promise(seed):
     trial = run_seed(seed, STAKES)
-    if seed == WIDE_SEEDS + 3:
-        assert set(trial.broken) <= {"recovery"}, trial.breaches()
-        for breach in trial.check["promises"]["recovery"]["breaches"]:
-            assert "coverage" not in breach["message"] and "median error" not in breach["message"], trial.breaches()
-        expect_failure(request, "with three receivers, median reach does not return")
     assert not trial.broken, f"{trial.breaches()}\nreplay: {replay_command(seed, STAKES)}"
 
 
