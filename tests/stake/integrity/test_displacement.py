@@ -11,6 +11,7 @@ from icestake.stake.ports import address
 from icestake.stake.radio.neighbours import tag_of
 from icestake.world.builtin import Layout, survey
 from icestake.world.scenario import load_scenario
+from tests.rates import must
 from tests.stake.net import Net, grid, reach_m
 
 MOVED, GPS = "2,2", ("0,0", "0,6", "6,0", "6,6")
@@ -95,7 +96,7 @@ def test_a_stake_that_loses_most_links_claims_no_place_until_the_others_have_bee
     ranges_m, life = net._range_m, net.stakes[MOVED].life
     net._range_m = lambda a, b: None if MOVED in (a, b) else ranges_m(a, b)
     net.only[MOVED] = left
-    assert reach_m(net.run(22).estimate(MOVED)) > 50
+    must(reach_m(net.run(22).estimate(MOVED)) > 50, "it claims no place")
     net._range_m = ranges_m
     assert reach_m(net.run(15).estimate(MOVED)) < 10 and net.stakes[MOVED].life is life
 
