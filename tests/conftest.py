@@ -21,7 +21,7 @@ settings.load_profile("steady")
 
 pytest_plugins = ["pytester", "tests.rates"]
 
-LONGEST = "test_defences.py", "test_unseen_motion.py"
+LONGEST = "test_defences.py", "test_unseen_motion.py", "test_recovery_misses.py", "test_crowd_spin.py"
 
 
 @pytest.hookimpl(tryfirst=True)
