@@ -515,6 +515,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A declared loss of 1% excused a lost rack's readings](checking/a-little-loss-excused-a-lost-rack.md)
 - [A negative age passed](checking/a-negative-age-passed.md)
 - [A path passed for a URI, and a damaged footer for sound](checking/paths-and-footers.md)
+- [A second reading after the scheduler and the sprint](checking/a-second-reading-after-the-scheduler-and-the-sprint.md)
 - [A second reading of the tests after 0.10.0](checking/a-second-reading-of-the-tests-after-0.10.0.md)
 - [A short part passed for the whole one of its name](checking/short-parts-under-whole-names.md)
 - [A test of memory depended on the tests before it](checking/a-memory-test-that-depended-on-its-order.md)
