@@ -4,6 +4,8 @@ import pytest
 import shapely
 
 from icestake.field.zones.hazard_files import read_hazards, record_hazard, withdraw_hazard
+from icestake.office.news import News
+from icestake.record.run import open_run
 from tests.office.desk import READINGS, START, Desk
 
 TABLE = "t_s,a,b,range_m\n3600,s0,s1,45.25\n2026-07-03T04:00+02:00,s1,s0,47.5\n"
@@ -57,3 +59,14 @@ def test_an_office_takes_another_s_hazards_and_withdrawals_and_its_damage(desk):
     standing, withdrawn, damaged = read_hazards([office])
     assert result.exit_code == 1 and spoilt in result.output
     assert ([each.name for each in (*standing, *withdrawn)], list(damaged)) == ([kept, gone], [spoilt])
+
+
+def test_a_tape_does_not_stand_in_for_a_stake_s_own_readings(desk):
+    desk.gateway("spool", 0, 200_000.0, desk.report(200_000.0))
+    (desk.root / "tape.csv").write_text("t_s,a,b,range_m\n199000,s0,s1,45\n")
+    desk.listing("list.csv", [READINGS[0]._replace(t_s=199_500.0)])
+    is_unread = []
+    for source in ("spool", "tape.csv", "list.csv"):
+        desk.take(source)
+        is_unread.append(bool(News(open_run([desk.root / "office"]))._unread(200_000.0)[0]))
+    assert is_unread == [True, True, False]

@@ -16,6 +16,7 @@ from icestake.record.run import Run
 from icestake.stake.ports import DAY_S
 from icestake.stake.uplink.renewals import TRIP_ROUNDS, lease_s, name_of
 from icestake.stake.uplink.reporter import SHIP_S
+from icestake.storage.reading_ids import is_measured
 
 _COLUMNS = ["t_s", "stake", "complete", "serial", "gateway", "received_s"]
 
@@ -87,6 +88,7 @@ class News:
         is_unread = (scenario.stakes.planted_s < since_s) & (scenario.readings is None)
         for acks in record.batches("acks", since_s, t_s) if is_unread.any() else ():
             lately = acks.filter((pc.field("t_s") >= since_s) & (pc.field("t_s") <= t_s))
+            lately = lately.filter(is_measured(lately["reading"]))  # a tape does not show that a stake's own arrive
             for end in "ab":
                 is_unread[record.places(lately[end])] = False
         return is_unread

@@ -4,11 +4,16 @@ from itertools import combinations
 
 import numpy as np
 import pytest
+import shapely
 
 from icestake.field.links.rates import tame
+from icestake.field.survey import Survey
 from icestake.field.zones.broken_links import torn_links
-from icestake.stake.ports import DataSheet
+from icestake.record.writer import RecordWriter
+from icestake.stake.ports import DataSheet, Reading, address
 from tests.field.links.test_rates import gather
+from tests.field.support import HOUR_S, write
+from tests.field.zones.test_inspections import XY
 
 
 @pytest.mark.parametrize("tapes", [0, 1, 3])
@@ -24,3 +29,17 @@ def test_a_tape_that_shows_a_gap_leaves_its_links_torn(tapes):
     rows += [(13, 17, 15700.0 + 60 * n, 47.4, False) for n in range(tapes)]
     links = gather(*map(np.array, zip(*rows, strict=True)))
     assert len(torn_links(tame(links, DataSheet()), 16000.0, xy, 90.0).link) >= 9  # of the 10 across it
+
+
+@pytest.mark.parametrize(("gap_m", "is_barred"), [(3.0, True), (0.0, False)])
+def test_one_tape_on_each_of_some_parallel_links_bars_a_gap(tmp_path, gap_m, is_barred):
+    run = write(tmp_path, lambda hour: XY, 24)
+    links, ends = Survey([run]).links, [(row, row + 9) for row in range(45, 54, 2)]
+    with RecordWriter(run, "taped") as writer:
+        for a, b in ends:
+            (link,) = np.flatnonzero((links.a == a) & (links.b == b))
+            range_m = links.range_m[links.offsets[link + 1] - 1] + gap_m
+            tape = Reading(address(f"S{a}"), address(f"S{b}"), 23.9 * HOUR_S, range_m, f"tape-{a}")
+            writer.acknowledged(tape.t_s, f"S{a}", tape, {tape.a: f"S{a}", tape.b: f"S{b}"})
+    is_clear = shapely.intersects_xy(Survey([run]).at().ground().clear, *XY[ends].mean(axis=1).T)
+    assert (is_clear != is_barred).all()

@@ -107,10 +107,15 @@ def _beyond_their_trends(steps: Steps, links: Histories, sigma_m: float, fastest
 
 
 def _are_confirmed(steps: Steps, links: Histories, least_m: float) -> np.ndarray:
-    """By a second reading on each side, or by another link of one of its stakes that stepped with it."""
+    """By a second reading on each side, or by another link of one of its stakes that stepped with it.
+
+    That is asked since radios glitch. A tape that shows growth needs neither: a crew seldom measures twice.
+    """
     earlier_m, _, _, later_m = links.range_m[steps.readings].T
     is_repeated = steps.is_sure & (np.sign(steps.after_m - steps.before_m) * (later_m - earlier_m) > least_m)
-    return is_repeated | np.isin(steps.readings[:, 1], steps.in_company(links).readings[:, 1])
+    newest = zip(links.pairs[steps.link].tolist(), steps.to_s.tolist(), strict=True)
+    is_taped = np.array([each in links.taped for each in newest], bool) & (steps.after_m > steps.before_m)
+    return is_repeated | is_taped | np.isin(steps.readings[:, 1], steps.in_company(links).readings[:, 1])
 
 
 def _along(steps: Steps, links: Histories, is_clear: np.ndarray) -> np.ndarray:
