@@ -14,5 +14,5 @@ Others are still dropped: they could hide a gap within the bias, and pass for a 
 **The same cause, once more.** The bias came from the taped range nearest to the radio's last, so a gap that opened between the two passed for bias, even on a link that had been taped before.
 It now comes from tapes that lie between two agreeing readings of the radio, where there are any (`test_a_link_that_was_taped_while_its_radio_ran_shows_a_gap_that_a_bias_could_hide`).
 
-**And once more, when `import` began to take tapes.** An independent tester (a model) taped seven parallel links across a 3 m gap, once each, and nothing was barred. A step needed a second reading, or another link of one of its own stakes, because radios glitch. A tape does not, so a taped step that lengthens its link now counts alone. The cost is that a slip of the pen closes ground until the next reading.
+**And once more, when `import` began to take tapes.** An independent tester (a model) taped seven parallel links across a 3 m gap, once each, and nothing was barred. A step needed a second reading, or another link of one of its own stakes, because radios glitch. A tape does not, so a taped step that lengthens its link now counts alone. The cost is that a slip of the pen closes ground until the next reading. That alone barred one link of the seven. The office's places of the others' ends were over a day old, and a link with no place since it was last sound got no bar at all. It is now drawn from the last places before.
 The same tester saw one tape make an office's overdue stake usable, since any reading counted as a sign that its readings arrive. Only those by radio do now.

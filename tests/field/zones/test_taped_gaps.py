@@ -7,8 +7,11 @@ import pytest
 import shapely
 
 from icestake.field.links.rates import tame
+from icestake.field.links.stepped import Suspects
 from icestake.field.survey import Survey
+from icestake.field.zones.bars import link_bars
 from icestake.field.zones.broken_links import torn_links
+from icestake.field.zones.trail import Trail
 from icestake.record.writer import RecordWriter
 from icestake.stake.ports import DataSheet, Reading, address
 from tests.field.links.test_rates import gather
@@ -29,6 +32,13 @@ def test_a_tape_that_shows_a_gap_leaves_its_links_torn(tapes):
     rows += [(13, 17, 15700.0 + 60 * n, 47.4, False) for n in range(tapes)]
     links = gather(*map(np.array, zip(*rows, strict=True)))
     assert len(torn_links(tame(links, DataSheet()), 16000.0, xy, 90.0).link) >= 9  # of the 10 across it
+
+
+def test_a_link_whose_ends_have_had_no_place_since_it_was_sound_is_barred_where_they_last_had_one():
+    xy, links = np.array([(0.0, 0), (45, 0)]), gather(*map(np.array, ([0], [1], [0.0], [45.0], [True])))
+    trail = Trail(86400.0 * np.arange(4), [xy, np.nan * xy, np.nan * xy, np.nan * xy], 90.0, 1.0)
+    (bar,) = link_bars(Suspects(np.array([0]), *np.array([[2e5], [2.5e5]])), links, trail, shapely.Polygon())
+    assert bar.area.contains(shapely.Point(22, 0).buffer(30))
 
 
 @pytest.mark.parametrize(("gap_m", "is_barred"), [(3.0, True), (0.0, False)])

@@ -58,6 +58,9 @@ def link_bars(
     for stop, xy in enumerate(trail.places[:-1]):
         rows = (stops < 0) & (first <= stop) & is_short(xy[stakes])
         then[rows], stops[rows] = xy[stakes[rows]], stop
+    for stop, xy in reversed(list(enumerate(trail.places[:-1]))):  # an office may have only older places of its ends
+        rows = (stops < 0) & ~is_drawn & is_short(xy[stakes])
+        then[rows], stops[rows] = xy[stakes[rows]], stop
     earlier, present = np.flatnonzero(is_wanted & (stops >= 0)), np.flatnonzero(is_wanted & is_drawn)
     areas = [*trail.carried(beside(then[earlier], trail.range_m), stops[earlier]), *beside(now[present], trail.range_m)]
     alone = np.flatnonzero((stops < 0) & (np.isnan(last := trail.last_places()[stakes])[..., 0].sum(axis=1) == 1))
