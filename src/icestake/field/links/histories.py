@@ -1,7 +1,7 @@
 """Each link's acknowledged readings, in time order."""
 
 import hashlib
-from dataclasses import dataclass, replace
+from dataclasses import KW_ONLY, dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -27,6 +27,7 @@ class Histories:
     results: np.ndarray  # how many ranging results each reading is the mean of
     known_s: np.ndarray  # when it, or a later reading of its link, was acknowledged
     late_s: np.ndarray  # how long after that its own acknowledgement came
+    _: KW_ONLY
     taped: frozenset[tuple[int, float]] = frozenset()  # the pair and time of each tape that follows the radio's last
 
     def __len__(self) -> int:
@@ -88,7 +89,7 @@ class Histories:
         if not readings.any():
             return self
         offsets = self.offsets - np.searchsorted(np.flatnonzero(readings), self.offsets)
-        return Histories(self.a, self.b, offsets, *self._readings(~readings), self.taped)
+        return Histories(self.a, self.b, offsets, *self._readings(~readings), taped=self.taped)
 
     def unknown_at(self, t_s: float) -> np.ndarray:
         """A mask of the readings that were acknowledged later."""
@@ -103,7 +104,7 @@ class Histories:
         sizes = np.diff(self.offsets)[links]
         offsets = np.concatenate([[0], np.cumsum(sizes)])
         rows = np.repeat(self.offsets[links] - offsets[:-1], sizes) + np.arange(offsets[-1])
-        return Histories(self.a[links], self.b[links], offsets, *self._readings(rows), self.taped)
+        return Histories(self.a[links], self.b[links], offsets, *self._readings(rows), taped=self.taped)
 
     def _readings(self, rows: np.ndarray | slice) -> list[np.ndarray]:
         return [column[rows] for column in (self.t_s, self.range_m, self.results, self.known_s, self.late_s)]
@@ -186,7 +187,7 @@ def collate(batches: list[Batch]) -> Histories:
                 range_m[rows] = spliced_m
                 taped |= {(int(pairs[link]), each) for each in t_s[rows[rows > rows[by_radio[rows]].max()]].tolist()}
     readings = t_s, range_m, results, known_s, late_s
-    return Histories(pairs // _STAKES, pairs % _STAKES, offsets, *readings, frozenset(taped)).without(unwanted)
+    return Histories(pairs // _STAKES, pairs % _STAKES, offsets, *readings, taped=frozenset(taped)).without(unwanted)
 
 
 def _shortest_m(radioed_m: np.ndarray) -> float:
