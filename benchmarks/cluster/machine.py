@@ -40,6 +40,7 @@ class Machine:
         self.resumes_s = 0.0  # when it starts again, or thaws
         self.has_run = self.is_fenced = self.has_spares = False
         self.standby: Standby | None = None
+        self.listed_spares: list[Address] = []
         self.is_spare = False  # and has no place yet
 
     def __repr__(self) -> str:
@@ -75,7 +76,7 @@ class Machine:
     def _stands_by(self) -> bool:
         if not self.standby:
             roster = Roster([self.disk.folder], STANDBY)
-            self.standby = Standby(self.hosts, self.address, b"key", roster, self.wire.platform)
+            self.standby = Standby(self.hosts, self.address, b"key", roster, self.wire.platform, self.listed_spares)
         self.standby.work()
         if (place := self.standby.place) is not None:
             self.standby.close()

@@ -48,12 +48,15 @@ class Simulation:
         self.has_spares, self.takeovers = bool(spares), 0
         self.members = [self._add_machine(index) for index in range(count)]
         self.spares: list[Machine] = []  # that have yet to run stakes
+        self._spare_lines: list[Address] = []
         for _ in range(spares):
             self.list_spare()
 
     def list_spare(self) -> None:
         self.spares.append(spare := self.add_spare(self.draw.randrange(len(self.listed))))
         spare.is_spare, spare.address = True, spare.address._replace(port=60_000)
+        spare.listed_spares = self._spare_lines
+        self._spare_lines.append(spare.address)
 
     def add_spare(self, index: int) -> Machine:
         """A new machine that waits to be given this host's place."""

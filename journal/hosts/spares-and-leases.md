@@ -35,6 +35,11 @@ No disk was lost, yet the cluster no longer had that reading. A host and its two
 An ousted machine could hand its logs over before it exits. But until it did, a complete `collect` would omit confirmed readings. So spares are used only while the silent and the still refilling hosts are within what a reading outlives: two machines, or one rack.
 Beyond that `status` asks for the operator. A rule that stops counting a machine once its copies are made up would allow more. It needs state that a new chooser lacks, and matters only after the spares have run out.
 
+## A blank spare found nobody
+
+An independent tester (a model) saw no overlap and no lost reading in 27 takeovers. But once every listed machine had been replaced, a spare with an empty folder waited for good, since it offered itself only to the listed hosts. That struck new spares, and successors that had lost their disks.
+It now also tries the other spares' addresses while nobody answers. It cannot know which host is there, so an offer is sealed for any. The simulation had never replaced all its machines.
+
 ## Times
 
 | | 5 real hosts | by the rules, among 1,000 |

@@ -153,3 +153,18 @@ def test_a_lease_ends_when_the_wall_clock_shows_that_the_other_clocks_stood_stil
         assert not held.is_held()
         world.run(2)
         assert held.is_held()
+
+
+def test_a_spare_with_an_empty_folder_finds_the_hosts_once_every_listed_machine_is_gone():
+    with simulation(1, 3, spares=3) as world:
+        for machine in list(world.members):
+            world.settle()
+            machine.kill(math.inf)
+            world.run(30)
+        assert world.takeovers == 3
+        world.list_spare()
+        (wiped := world.members[1]).kill(0)
+        wiped.disk.wipe()
+        wiped.is_spare = True
+        world.run(30)
+        assert wiped.runs_stakes() and sum(each.host.takeovers.ready for each in world.members) == 1

@@ -158,7 +158,9 @@ def _stand_by(share: Share) -> int | None:
         scenario = start_run(share.scenario, out, details | {"spare": True}, rejoin=True)
         with sole_use(out), operator_log(out), signal_check() as check_signals:
             key, began_s = _key(share, scenario.key), since_boot_s()
-            with closing(Standby(share.hosts, share.address, key, Roster([out], packets.STANDBY))) as standby:
+            with closing(
+                Standby(share.hosts, share.address, key, Roster([out], packets.STANDBY), spares=share.spares)
+            ) as standby:
                 log.warning("this spare waits for the place of a host that falls silent")
                 was_heard = True
                 while (place := standby.place) is None and share.age_s(scenario.duration_s) < 0:

@@ -311,8 +311,9 @@ class Network:
                 self.drained_s = self.clock()
                 return
             packet = packets.unseal(self._key, self.index, datagram)
-            if packet and packet[:2] == (Kind.STANDBY, packets.STANDBY):
-                self.on_spare(packet, source)
+            offer = None if packet else packets.unseal(self._key, packets.STANDBY, datagram)
+            if offer and offer[:2] == (Kind.STANDBY, packets.STANDBY):
+                self.on_spare(offer, source)
                 continue
             if not packet or packet.sender >= len(self.hosts) or packet.kind not in _KINDS:
                 self._counts["packets_foreign"] += 1

@@ -1,7 +1,8 @@
 """A spare's side of a takeover. It offers itself to the hosts until their roster gives it a place.
 
 Any host answers an offer, and names the one that chooses spares. An offer counts only if it repeats the clock of a
-recent answer, so a recorded one is of no use.
+recent answer, so a recorded one is of no use. The listed machines may all be gone, so it also tries the other spares,
+and an offer is sealed for whichever host it reaches.
 """
 
 import json
@@ -40,11 +41,18 @@ class Offer(NamedTuple):
 
 class Standby:
     def __init__(
-        self, hosts: Sequence[Address], address: Address, key: bytes, roster: Roster, platform: Platform = THIS_MACHINE
+        self,
+        hosts: Sequence[Address],
+        address: Address,
+        key: bytes,
+        roster: Roster,
+        platform: Platform = THIS_MACHINE,
+        spares: Sequence[Address] = (),
     ) -> None:
         self.heard_s = -math.inf
         self._address, self._key, self._roster, self._clock = address, key, roster, platform.clock
         self._ips_of, self._members = platform.ips_of, Members(hosts, roster.changes)
+        self._spares = [each for each in spares if each[:2] != address[:2]]
         self._life = platform.time_ns() // 1000
         self._random, self._joiner = random.Random(self._life + address.port), Joiner()
         self._answers: dict[int, tuple[int, float]] = {}  # each host's life and clock
@@ -68,18 +76,19 @@ class Standby:
         if self._clock() >= self._due_s:
             self._due_s = self._clock() + OFFER_EVERY_S
             for host in {self._chooser, self._random.randrange(len(self._members.hosts))} - self._members.retired:
-                self._offer(host)
+                self._offer(self._members.hosts[host], *self._answers.get(host, (0, 0.0)))
+            if self._spares and self._clock() - self.heard_s > 2 * OFFER_EVERY_S:
+                self._offer(self._random.choice(self._spares), 0, 0.0)
 
     def close(self) -> None:
         self.socket.close()
 
-    def _offer(self, host: int) -> None:
-        (life, answered_s), target = self._answers.get(host, (0, 0.0)), self._members.hosts[host]
+    def _offer(self, target: Address, life: int, answered_s: float) -> None:
         self._sequence, body = self._sequence + 1, Offer(self._address, answered_s).to_bytes()
         packet = Packet(Kind.STANDBY, packets.STANDBY, self._life, self._sequence, body, life, self._members.digest)
         for ip in self._ips_of(target.name)[:1]:
             with suppress(OSError):
-                self.socket.sendto(packets.seal(self._key, host, packet), (ip, target.port))
+                self.socket.sendto(packets.seal(self._key, packets.STANDBY, packet), (ip, target.port))
 
     def _take(self, packet: Packet) -> None:
         self.heard_s, count = self._clock(), len(self._members.hosts)
