@@ -38,6 +38,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Realistic defaults](project/realistic-defaults.md)
 - [Regions that nothing can check](project/regions-that-nothing-can-check.md)
 - [Role packages, and a cache keyed on the whole package](project/role-packages-and-the-kernel-cache.md)
+- [SciPy 1.15.0's median filter spoiled the heap](project/scipys-filter-spoiled-the-heap.md)
 - [Tests that a busy machine cannot fail](project/steady-tests.md)
 - [Tests that passed at 0.7.0, and now fail](project/what-wider-regions-broke.md)
 - [Tests that the wider regions and their redraws broke](project/what-a-strips-bend-redrew.md)
@@ -54,6 +55,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [What the first fixes since 0.9.0 cost in CPU](project/cpu-of-the-fixes-since-0.9.0.md)
 - [What the fixes after 0.9.0 cost](project/what-the-fixes-after-0.9.0-cost.md)
 - [What the fixes cost against 0.7.0](project/what-the-fixes-cost.md)
+- [What the scheduler, the sprint and the backbone gained, cost and left](project/after-the-scheduler-and-the-sprint.md)
 
 ## Belief propagation, the cold start and regions
 
@@ -359,10 +361,12 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [`collect` exited 0 before a host had its readings back](hosts/collect-before-catching-up.md)
 - [`readings` assumed that a folder was whole](hosts/readings-assumed-a-whole-folder.md)
 - [`readings` doubted a gap that had been made up for](hosts/gaps-that-were-made-up-for.md)
+- [`readings` doubted for good](hosts/accepting-a-loss.md)
 - [`readings` missed a loss in four more ways](hosts/one-rule-for-lost-disks.md)
 - [`readings` omitted disks without a word](hosts/readings-omitted-disks.md)
 - [`retire` and `replace` ousted machines that still ran](hosts/ousting-machines-that-still-ran.md)
 - [`run` kept each reading in one file](hosts/twins-under-run.md)
+- [`run` resumes, and a cluster's pace still cannot change](hosts/changing-the-pace.md)
 - [`status` was quadratic in folders](hosts/status-was-quadratic-in-folders.md)
 - [`submit` said "refused" while its host restarted](hosts/refused-while-restarting.md)
 - [A `chmod` passed for a restore](hosts/a-chmod-passed-for-a-restore.md)
@@ -412,6 +416,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A submission that was called saved was dropped](hosts/a-saved-submission-was-dropped.md)
 - [A submission was confirmed on too few copies](hosts/submissions-on-too-few-copies.md)
 - [A waiting `retire` undid a replacement](hosts/a-waiting-retire-undid-a-replacement.md)
+- [Acknowledgements waited for a copy of the whole log](hosts/a-new-keeper-vouches-at-once.md)
 - [After a run's end, `submit` called a stored reading refused](hosts/a-backup-passed-for-proof-after-the-end.md)
 - [After an upgrade a host refused its own folder](hosts/upgrade-refused-its-own-folder.md)
 - [After an upgrade a host refused the scenario of its own run](hosts/a-run-whose-scenario-is-now-refused.md)
@@ -436,6 +441,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Keeping readings when a whole machine is lost](hosts/machine-loss.md)
 - [Keys waited after a reboot of all](hosts/keys-waited-after-a-reboot-of-all.md)
 - [Late word of a dropped copy counted](hosts/late-word-of-a-dropped-copy.md)
+- [Logs grew with time, and still grow with their readings](hosts/logs-that-grew-with-time.md)
 - [Machines that were lost together took readings with them in silence](hosts/machines-lost-together.md)
 - [Many calls of `retire` restarted each other](hosts/roll-calls-restarted-each-other.md)
 - [Many collections at once multiplied](hosts/collections-multiplied.md)
@@ -447,6 +453,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [One copy of a disk hid the others](hosts/one-copy-hid-the-others.md)
 - [One key, one reading, with no coordinator](hosts/keys-across-hosts.md)
 - [Only 34% of stakes were usable after three of eight hosts were retired](hosts/a-third-usable-after-three-retirements.md)
+- [Overload passed for death, and left lasting traffic](hosts/overload-passed-for-death.md)
 - [Packets that were slow renewed a retired host's lease](hosts/late-gossip-renewed-a-lease.md)
 - [Paused clients held every reply](hosts/paused-clients-held-every-reply.md)
 - [Readings counted as held back for good](hosts/held-back-for-good.md)
@@ -484,6 +491,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [One planner chooses every wake](engines/one-planner.md)
 - [One schedule for turns, a low gear and sleep](engines/one-schedule.md)
 - [Pacing real processes](engines/pacing.md)
+- [Parquet footers piled up in a long sim](engines/footers-piled-up.md)
 - [Pickles were loaded from other people's folders](engines/pickles-from-other-peoples-folders.md)
 - [Radios that sleep](engines/radios-that-sleep.md)
 - [Resuming a sim](engines/resuming-a-sim.md)
@@ -494,6 +502,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [The estimator's hot path](engines/the-hot-path.md)
 - [The sim deleted users' files](engines/the-sim-deleted-users-files.md)
 - [The world's randomness is hashed, not streamed](engines/hashed-randomness.md)
+- [Two small seasons, and where the battery goes](engines/two-small-seasons.md)
 - [What a stake's process costs](engines/stake-processes.md)
 - [What goes wrong only after a long time](engines/long-runs.md)
 - [Where the CPU goes in a whole run](engines/where-the-cpu-goes.md)
@@ -540,11 +549,13 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [`opening` beside replanted stakes never cleared](crevasses/gaps-beside-replanted-stakes.md)
 - [A bar trusted stakes that a crew may have moved](crevasses/a-bar-trusted-its-stakes.md)
 - [A briefing denied a gap that stakes had reported](crevasses/a-briefing-denied-a-gap.md)
+- [A brink was a measured crevasse](crevasses/a-brink-was-a-measured-crevasse.md)
 - [A crevasse followed its stakes, and not the ice](crevasses/replanting-carried-a-crevasse-away.md)
 - [A crevasse that opened during an outage was never listed](crevasses/a-crevasse-from-an-outage.md)
 - [A crevasse was carried on by guesswork over a winter](crevasses/crevasses-over-a-winter.md)
 - [A crevasse's bar followed its stakes, or a guessed speed](crevasses/a-bar-is-swept-to-the-speed-bound.md)
 - [A crevasse's width faded as readings grew](crevasses/a-width-that-faded.md)
+- [A crowd's readings gave a false crevasse](crevasses/a-crowds-readings-gave-a-false-crevasse.md)
 - [A cut after a pause](crevasses/a-cut-after-a-pause.md)
 - [A dead stake closes only a small disc](crevasses/a-small-disc-for-a-dead-stake.md)
 - [A field of slow crevasses was clear for six days](crevasses/a-field-of-crevasses-was-clear-for-a-week.md)
@@ -568,8 +579,10 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A replanted group was a sure gap, and gave a still crevasse a rate](crevasses/a-large-block-was-a-sure-gap.md)
 - [A replanting lost a crevasse's width](crevasses/a-replanting-lost-a-width.md)
 - [A route could lie wholly inside a gap that had silenced its far bank](crevasses/a-gap-that-silenced-its-bank.md)
+- [A small move stayed in a crevasse's width](crevasses/a-small-move-stayed-in-the-width.md)
 - [A snapshot dropped submitted readings, and changed others](crevasses/a-snapshot-changed-submitted-readings.md)
 - [A verdict that bytes could not pay for](crevasses/a-verdict-that-bytes-could-not-pay-for.md)
+- [A width among other gaps read half the truth](crevasses/a-width-among-other-gaps.md)
 - [A width is the sum of what was measured between moves](crevasses/widths-are-summed-between-moves.md)
 - [A withdrawn cut hid a leap from the central map](crevasses/a-withdrawn-cut-hid-a-leap.md)
 - [An edge that only slid was listed as a short crack](crevasses/a-sliding-edge-was-a-short-crack.md)
@@ -598,6 +611,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Resetting the stakes to their grid closed a crevasse](crevasses/resetting-stakes-closed-a-crevasse.md)
 - [Routes crossed gaps that the stakes had named](crevasses/opening-alarms-on-the-central-map.md)
 - [Scoring the inventory, and finding young crevasses](crevasses/young-crevasses.md)
+- [Smooth flow passed for gaps](crevasses/smooth-flow-passed-for-gaps.md)
 - [Stakes raised `opening` on calm ice, for good](crevasses/false-openings-on-calm-ice.md)
 - [Stakes that were set back after a winter shrank a crevasse's bar](crevasses/stakes-set-back-shrink-the-bar.md)
 - [Sudden gaps side by side hid each other](crevasses/gaps-side-by-side-hid-each-other.md)
