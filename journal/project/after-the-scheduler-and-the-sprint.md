@@ -5,7 +5,20 @@ Every run below was made once, on a busy machine, so none is a claim about speed
 
 ## The main job
 
-The full run of `frostmark-field` with teams and gateways had not finished when this was written.
+`python -m benchmarks.main_job --seed 614093`, at `2460d524`: `frostmark-field` with ten handhelds and ten gateways. The earlier run had another seed, so the two are not paired.
+
+| | before | now |
+| --- | --- | --- |
+| promises broken | none | **`recovery`**: a median error of 0.89 m, against a limit of 0.80 |
+| open share | 0.859 | 0.871, which does not count, since a promise broke |
+| usable in round 20; 30; 45; 80 | 56%; 63%; 82%; 90% | 73%; 75%; 88%; 92% |
+| usable in round 110; 350; 400; 480 | 93%; 75%; 94%; 95% | 94%; 75%; 93%; 94% |
+| stakes named by `moved` | none | **one, falsely** |
+| stakes named by `cut`; still at the end | 1,665; 308 | 1,393; 227 |
+| ground that handhelds show | none | none |
+
+So the main job does not yet meet its bar. The median error rose from 0.70 m in round 115 to 0.76 in round 200 and 0.91 in round 300, and ended at 0.96. Neither that nor the false `moved` is traced.
+The gains on small grounds had suggested 0.90. The run took 40,000 CPU seconds, and one of its 30 workers held up the rest, perhaps beside a handheld or a gateway.
 
 Full `frostmark` was run only **before** these changes, at `54abb80b` on seed 830417. It opened 0.942, mapped in 14 rounds, reopened in 9, and kept all five promises.
 A run afterwards was begun, and given up for want of cores. An account of that record's lost rounds, with the gains on a cut of it, **suggests** about 0.966.
