@@ -18,9 +18,10 @@ from icestake.field.zones.bars import beside
 from icestake.record.crevasse_scores import true_line
 from icestake.record.reader import Record
 from icestake.stake.core.alarms import Alarms
-from icestake.stake.hazard_map.cracks import LOOK_S, CrackWatch
-from icestake.stake.hazard_map.grid import RANGE_CELLS
-from icestake.stake.hazard_map.vicinity import VOUCHES, Known, word
+from icestake.stake.hazard_map.vicinity import VOUCHES, word
+from icestake.stake.integrity.gaps.cracks import LOOK_S, CrackWatch
+from icestake.stake.integrity.gaps.opening import RANGE_CELLS
+from icestake.stake.integrity.gaps.suspicions import Suspicions
 from icestake.stake.model import model_of
 from icestake.stake.ports import Reading
 from icestake.stake.radio.neighbours import CHECKED, MAX_PEERS
@@ -55,11 +56,12 @@ def measure(run: Path) -> tuple[int, float, list[float]]:
 def replay(scenario: Scenario, record: Record) -> np.ndarray:
     """The pairs of rows under `opening` at the end. A stake's address is its row."""
     model, rows = model_of(scenario.sheet, scenario.box, scenario.round_s), range(len(scenario.stakes))
-    known, alarms = dict[int, Known](), [Alarms() for _ in rows]
+    alarms = [Alarms() for _ in rows]
     same = {"peers": {}, "crowded": False, "table": np.zeros((1, CHECKED + 1))}
     around = [SimpleNamespace(address=row, plausible=lambda m: 0 < m < 1.5 * model.range_m, **same) for row in rows]
+    kept_s = 64 * model.round_s
     watches = [
-        CrackWatch(around[row], SimpleNamespace(tag=row, known=known), alarms[row], MemoryDisk("s"), model)
+        CrackWatch(around[row], Suspicions(lambda t_s: t_s + kept_s), alarms[row], MemoryDisk("s"), model)
         for row in rows
     ]
     links = read_histories(record)
@@ -67,7 +69,7 @@ def replay(scenario: Scenario, record: Record) -> np.ndarray:
     half_s = (links.known_s - links.t_s) * (links.results > 1)
     for now_s in np.arange(_STEP_S, record.last_t_s, _STEP_S).tolist():
         xy, new = scenario.ice.positions(now_s), (now_s - _STEP_S < links.known_s) & (links.known_s <= now_s)
-        known |= {row: Known(place=complex(*xy[row]) * RANGE_CELLS / model.range_m) for row in rows}
+        cells = xy @ (1, 1j) * RANGE_CELLS / model.range_m
         readings, peers = defaultdict(list), defaultdict(dict)
         columns = (column[new].tolist() for column in (a, b, links.t_s, links.range_m, links.results, half_s))
         for one, other, t_s, range_m, count, within_s in zip(*columns, strict=True):
@@ -78,7 +80,8 @@ def replay(scenario: Scenario, record: Record) -> np.ndarray:
         for row, watch in enumerate(watches):
             around[row].peers, around[row].round = peers[row], round(now_s / scenario.round_s)
             watch.take(readings[row], now_s)
-            watch.look(now_s, known[row].place, float(np.hypot(*scenario.ice.velocity[row])))
+            offsets = {peer: complex(cells[peer] - cells[row]) for peer in peers[row]}
+            watch.look(now_s, offsets, float(np.hypot(*scenario.ice.velocity[row])))
             for peer in peers[row] if (gaps := watch.gaps(MAX_PEERS)) else ():
                 watches[peer].hear(now_s, word(row, VOUCHES, 1j) + gaps)
     named = {tuple(sorted((row, about))) for row in rows for about, _ in alarms[row].standing}

@@ -14,9 +14,8 @@ from scipy.spatial import cKDTree
 
 from benchmarks.gaps.rough import Trial, wide_parts
 from benchmarks.staged_seasons import draw
-from icestake.stake.hazard_map.cracks import WIDE_M
-from icestake.stake.hazard_map.grid import RANGE_CELLS
-from icestake.stake.hazard_map.opening import FEWEST_LINKS, crack, is_sharp, uneven
+from icestake.stake.integrity.gaps.cracks import WIDE_M
+from icestake.stake.integrity.gaps.opening import FEWEST_LINKS, RANGE_CELLS, crack, is_sharp, uneven
 from icestake.stake.ports import DAY_S
 from icestake.stake.radio.neighbours import MAX_PEERS
 from icestake.world.scenario import load_scenario

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 from icestake.record.check import check_runs
 from icestake.stake.core.alarms import Alarms
-from icestake.stake.hazard_map.unranged import UnrangedLinks
+from icestake.stake.integrity.gaps.unranged import UnrangedLinks
 from tests.stake.hazard_map.test_late_news import ROUND_S, between, run
 from tests.stake.net import MODEL
 from tests.stake.plots import Plot

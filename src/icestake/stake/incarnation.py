@@ -9,10 +9,10 @@ from icestake.stake.core.alarms import Alarms
 from icestake.stake.flood.relay import Relay, Subscriber
 from icestake.stake.gnss.station import STAMP_ROUNDS
 from icestake.stake.hazard_map.calendar import Calendar
-from icestake.stake.hazard_map.kept_bars import new_disk_until_s
 from icestake.stake.hazard_map.mapper import Mapper
 from icestake.stake.integrity.displacement import Move
 from icestake.stake.integrity.failure_detector import FailureDetector
+from icestake.stake.integrity.gaps.amnesia import new_disk_until_s
 from icestake.stake.integrity.last_move import keep_move
 from icestake.stake.integrity.severed_links import SeveredLinks
 from icestake.stake.ledger.capacity import means_of

@@ -1,6 +1,6 @@
 import pytest
 
-from icestake.stake.hazard_map.amnesia import Amnesia
+from icestake.stake.integrity.gaps.amnesia import Amnesia
 
 
 @pytest.fixture

@@ -15,7 +15,8 @@ from icestake.stake.hazard_map.grid import Grid
 from icestake.stake.hazard_map.handheld import Handheld
 from icestake.stake.hazard_map.mapper import Mapper
 from icestake.stake.hazard_map.sheet import Sheet
-from icestake.stake.hazard_map.vicinity import NO_PLACE, VOUCHES, Vicinity, gap, pack_place, word
+from icestake.stake.hazard_map.vicinity import NO_PLACE, VOUCHES, Vicinity, pack_place, word
+from icestake.stake.integrity.gaps.records import gap
 from icestake.stake.model import model_of
 from icestake.stake.ports import DataSheet, Ellipse, Estimate, Frame, StakeConfig
 from icestake.stake.radio.budget import Budget

@@ -5,8 +5,10 @@ from types import SimpleNamespace
 import numpy as np
 
 from icestake.stake.core.alarms import Alarms
-from icestake.stake.hazard_map.cracks import CrackWatch
-from icestake.stake.hazard_map.vicinity import VOUCHES, Known, gap, gaps_in, suspicion, word
+from icestake.stake.hazard_map.vicinity import VOUCHES, word
+from icestake.stake.integrity.gaps.cracks import CrackWatch
+from icestake.stake.integrity.gaps.records import gap, gaps_in, suspicion
+from icestake.stake.integrity.gaps.suspicions import Suspicions
 from icestake.stake.model import model_of
 from icestake.stake.ports import DAY_S, DataSheet, Reading
 from icestake.storage.memory import MemoryDisk
@@ -16,19 +18,23 @@ OWN, FAR_END, PEERS, HERE = 99, 1, range(1, 7), 10 + 10j
 BESIDE_A_CRACK = word(2, VOUCHES, HERE) + gap(77, 4000)
 
 
+def suspicions():
+    return Suspicions(lambda now_s: now_s + 64 * MODEL.round_s)
+
+
 class End:
     def __init__(self):
         self.alarms, self.days = Alarms(), 0
-        peers, known = dict.fromkeys(PEERS), {peer: Known(place=HERE + 2.5 * np.exp(1j * peer)) for peer in PEERS}
+        peers = dict.fromkeys(PEERS)
         neighbours = SimpleNamespace(address=OWN, peers=peers, round=9, plausible=bool, crowded=False)
-        self.watch = CrackWatch(neighbours, SimpleNamespace(tag=OWN, known=known), self.alarms, MemoryDisk("s"), MODEL)
+        self.watch = CrackWatch(neighbours, suspicions(), self.alarms, MemoryDisk("s"), MODEL)
 
     def read(self, t_s, range_m, count, half_s, told=b""):
         readings = [Reading(OWN, peer, t_s, 50.0, "", count, half_s, half_s) for peer in PEERS]
         self.watch.take([readings[0]._replace(range_m=range_m), *readings[1:]], now_s := t_s + half_s)
         for body in filter(None, (told, word(FAR_END, VOUCHES, HERE) + suspicion(OWN, 2))):
             self.watch.hear(now_s, body)
-            self.watch.look(now_s, HERE, 0.0)
+            self.watch.look(now_s, {peer: 2.5 * np.exp(1j * peer) for peer in PEERS}, 0.0)
         return self
 
     def follow(self, ranges_m, told=b""):

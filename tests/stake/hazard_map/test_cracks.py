@@ -13,7 +13,7 @@ from icestake.field.survey import Survey
 from icestake.record.alarms import standing_alarms
 from icestake.record.handhelds import read_handhelds
 from icestake.record.reader import Record
-from icestake.stake.hazard_map.amnesia import Amnesia
+from icestake.stake.integrity.gaps.amnesia import Amnesia
 from tests.rates import must
 from tests.world.support import make
 

@@ -7,7 +7,8 @@ import pytest
 from icestake.stake.hazard_map import tiles
 from icestake.stake.hazard_map.bearings import Bearings
 from icestake.stake.hazard_map.grid import Grid
-from icestake.stake.hazard_map.kept_bars import NEW_DISK_S, OPENING, KeptBars, StoredBars, is_barred, new_disk_until_s
+from icestake.stake.hazard_map.kept_bars import OPENING, KeptBars, StoredBars, is_barred
+from icestake.stake.integrity.gaps.amnesia import NEW_DISK_S, new_disk_until_s
 from icestake.stake.model import model_of
 from icestake.stake.ports import DataSheet, RangingSheet, TerrainSheet
 from icestake.storage.memory import MemoryDisk

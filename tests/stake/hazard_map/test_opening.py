@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
 
-from icestake.stake.hazard_map.opening import beyond_the_bank, crack, one_sided
-from icestake.stake.hazard_map.suspicions import FEWEST_CHANGED
+from icestake.stake.integrity.gaps.opening import beyond_the_bank, crack, one_sided
+from icestake.stake.integrity.gaps.suspicions import FEWEST_CHANGED
 
 SIGMA, LEAST = 0.01, 0.02
 FLOWS = {  # velocity at a place, both complex; places are in cells, of which the radio's range has four

@@ -6,13 +6,12 @@ import numpy as np
 import pytest
 
 from icestake.stake.core.alarms import Alarms
-from icestake.stake.hazard_map import cracks, history
-from icestake.stake.hazard_map.cracks import CrackWatch
-from icestake.stake.hazard_map.opening import uneven
-from icestake.stake.hazard_map.vicinity import Known
+from icestake.stake.integrity.gaps import cracks, history
+from icestake.stake.integrity.gaps.cracks import CrackWatch
+from icestake.stake.integrity.gaps.opening import uneven
 from icestake.stake.ports import DAY_S, Reading
 from icestake.storage.memory import MemoryDisk
-from tests.stake.hazard_map.test_both_ends import BESIDE_A_CRACK, HERE, MODEL, OWN
+from tests.stake.hazard_map.test_both_ends import BESIDE_A_CRACK, MODEL, OWN, suspicions
 from tests.stake.hazard_map.test_cracks import HOUR_S, Glacier
 
 RING = np.exp(1j * np.pi * np.arange(12) / 6) * np.tile([48, 83], 6)
@@ -27,17 +26,17 @@ def watched(m_per_day, seed, is_warned=False, ice_m_per_day=0.0):
     """`m_per_day` gives the speed along x, from x in metres. An imaginary part is along y."""
     rng, alarms = np.random.default_rng(seed), Alarms()
     places = RING * np.exp(1j * rng.uniform(0, 7)) + rng.uniform(-4, 4, (12, 2)) @ (1, 1j)
-    known = {peer: Known(place=HERE + place / CELL_M) for peer, place in enumerate(places)}
-    neighbours = SimpleNamespace(address=OWN, peers=dict.fromkeys(known), round=9, plausible=bool, crowded=False)
-    watch = CrackWatch(neighbours, SimpleNamespace(tag=OWN, known=known), alarms, MemoryDisk("s"), MODEL)
+    offsets = dict(enumerate(places / CELL_M))
+    neighbours = SimpleNamespace(address=OWN, peers=dict.fromkeys(offsets), round=9, plausible=bool, crowded=False)
+    watch = CrackWatch(neighbours, suspicions(), alarms, MemoryDisk("s"), MODEL)
     for day in range(60):
         ranges_m = np.abs(places + m_per_day(places.real) * day) + rng.normal(0, 0.2 / 12**0.5, 12)
         now_s = (day + 0.5) * DAY_S
         watch.take([Reading(OWN, peer, day * DAY_S, m, "", 12, 39600, 39600) for peer, m in enumerate(ranges_m)], now_s)
         if is_warned:
             watch.hear(now_s, BESIDE_A_CRACK)
-        watch.look(now_s, HERE, ice_m_per_day / DAY_S)
-    return alarms, watch
+        watch.look(now_s, offsets, ice_m_per_day / DAY_S)
+    return alarms, watch, offsets
 
 
 def test_the_edge_of_a_band_of_stretching_ice_is_seldom_a_crack():
@@ -56,7 +55,7 @@ def test_a_crack_of_the_same_rate_is_still_found(is_warned):
 @pytest.mark.parametrize(("width_m", "ice_m_per_day"), [(1, 0), (2, 2)])
 def test_a_crack_that_is_too_slow_for_an_alarm_is_barred_once_it_is_wide(width_m, ice_m_per_day):
     seen = (watched(lambda x: width_m / 60 * (x > 20), seed, False, ice_m_per_day) for seed in SEEDS)
-    assert sum(bool(alarms.standing or watch.slipped) for alarms, watch in seen) >= 19
+    assert sum(bool(alarms.standing or watch.slipped) for alarms, watch, _ in seen) >= 19
 
 
 @pytest.mark.parametrize("m_per_day", [lambda x: 0.0003 * np.maximum(x - 10, 0), lambda x: 0.0003 * x])
@@ -72,8 +71,8 @@ def slow_gap(x, slip, roughness):
 @pytest.mark.parametrize(("slip", "roughness"), [(0, 1.5), (0, 2j), (4, 0), (-4, 1.5)])
 def test_a_slow_gap_of_2_m_is_not_ruled_out_though_rough_ice_or_slip_hides_its_line(slip, roughness):
     for seed in SEEDS:
-        _, watch = watched(lambda x: slow_gap(x, slip, roughness), seed, False, 3.0)
-        assert any(offset.real * CELL_M > 20 for offset in watch.unexplained(HERE))
+        _, watch, offsets = watched(lambda x: slow_gap(x, slip, roughness), seed, False, 3.0)
+        assert any(offset.real * CELL_M > 20 for offset in watch.unexplained(offsets))
 
 
 @pytest.mark.parametrize("strain", [0.2, -0.2, 0.4j])

@@ -12,7 +12,7 @@ from icestake.field.survey import Survey
 from icestake.record.alarms import standing_alarms
 from icestake.record.reader import Record
 from icestake.stake.core.alarms import Alarms
-from icestake.stake.hazard_map.unranged import UnrangedLinks
+from icestake.stake.integrity.gaps.unranged import UnrangedLinks
 from tests.rates import must
 from tests.stake.hazard_map.test_cracks import EAST, HOUR_S, LINE, Glacier, move
 from tests.stake.net import MODEL

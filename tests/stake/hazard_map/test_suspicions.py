@@ -2,40 +2,40 @@
 
 import shapely
 
-from icestake.stake.hazard_map.calendar import Calendar
-from icestake.stake.hazard_map.cracks import CrackWatch
-from icestake.stake.hazard_map.suspicions import Suspicions
-from icestake.stake.hazard_map.vicinity import TAG, VOUCHES, gap, suspicion, word
+from icestake.stake.hazard_map.vicinity import VOUCHES, word
+from icestake.stake.integrity.gaps.cracks import CrackWatch
+from icestake.stake.integrity.gaps.records import TAG, gap, suspicion
+from icestake.stake.integrity.gaps.suspicions import Suspicions
 from icestake.stake.ports import address
 from tests.stake.hazard_map.bench import Bench, place
-from tests.stake.hazard_map.test_both_ends import FAR_END, HERE, MODEL, OWN
+from tests.stake.hazard_map.test_both_ends import FAR_END, HERE, OWN
 
-WORD = word(FAR_END, VOUCHES, HERE)
+WORD, KEPT_S = word(FAR_END, VOUCHES, HERE), 3840.0
 
 
 def told(*bodies):
-    suspicions = Suspicions(MODEL)
+    suspicions = Suspicions(lambda now_s: now_s + KEPT_S)
     for body in bodies:
-        suspicions.hear(Calendar(MODEL).time_s(5), WORD + body)
+        suspicions.hear(0.0, WORD + body)
     return suspicions
 
 
-def test_a_far_ends_word_serves_once_until_its_edition_expires():
-    expiry_s, suspicions = Calendar(MODEL).expiry_s(5), told(suspicion(OWN, 2))
+def test_a_far_ends_word_serves_once_until_it_expires():
+    expiry_s, suspicions = KEPT_S, told(suspicion(OWN, 2))
     assert not suspicions.confirm(expiry_s, OWN, FAR_END, 1)
     assert suspicions.confirm(expiry_s - 1, OWN, FAR_END, 1)
     assert not suspicions.confirm(expiry_s - 1, OWN, FAR_END, 1)
 
 
 def test_a_far_end_that_was_replanted_takes_its_word_back():
-    assert not told(suspicion(OWN, 2), gap(OWN, 0)).confirm(Calendar(MODEL).time_s(5), OWN, FAR_END, 1)
+    assert not told(suspicion(OWN, 2), gap(OWN, 0)).confirm(0.0, OWN, FAR_END, 1)
 
 
 def test_a_neighbour_bars_a_link_whose_ends_agree_and_raise_no_alarm(tmp_path, monkeypatch):
     """They are the stakes at (2, 1) and (2, 2)."""
     near, far = (address(each) & TAG for each in ("s9", "s10"))
     said = {near: suspicion(far, 2), far: suspicion(near, 1)}
-    monkeypatch.setattr(CrackWatch, "gaps", lambda self, _: said.get(self._vicinity.tag, b""))
+    monkeypatch.setattr(CrackWatch, "gaps", lambda self, _: said.get(self._tag, b""))
     bench = Bench(tmp_path, 7, 4, 70, {"team": ((0, 1), 0)})
     assert bench.shown("team", 69, "hazards").covers(shapely.LineString([place(2, 1), place(2, 2)]))
     assert bench.on("team", 69)

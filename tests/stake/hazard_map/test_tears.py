@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from icestake.stake.hazard_map.history import History
-from icestake.stake.hazard_map.tears import torn
+from icestake.stake.integrity.gaps.history import History
+from icestake.stake.integrity.gaps.tears import torn
 from icestake.stake.model import model_of
 from icestake.stake.ports import DataSheet, Reading
 from icestake.stake.radio.neighbours import Neighbours

@@ -14,7 +14,7 @@ from icestake.field.links.histories import Histories
 from icestake.field.links.stepped import Suspects, level_m
 from icestake.field.past import Past
 from icestake.record.alarms import Standing
-from icestake.stake.hazard_map.cracks import CLOSED_M
+from icestake.stake.integrity.gaps.cracks import CLOSED_M
 from icestake.stake.ports import DAY_S
 
 _KINDS = pa.array(["opening", "cut"])

@@ -4,7 +4,6 @@ import math
 
 from icestake.stake.hazard_map import kept_bars, tiles
 from icestake.stake.hazard_map.calendar import MENDS, RELEASE, SECOND_RELEASE, Calendar
-from icestake.stake.hazard_map.cracks import CrackWatch
 from icestake.stake.hazard_map.frames import (
     ASK,
     MEND,
@@ -14,7 +13,9 @@ from icestake.stake.hazard_map.grid import RANGE_CELLS, Grid
 from icestake.stake.hazard_map.sender import Sender
 from icestake.stake.hazard_map.sheet import BASE_BYTES, Sheet
 from icestake.stake.hazard_map.standpoint import Standpoint
-from icestake.stake.hazard_map.vicinity import PAD_M, TAG, Vicinity
+from icestake.stake.hazard_map.vicinity import PAD_M, Vicinity
+from icestake.stake.integrity.gaps.cracks import CrackWatch
+from icestake.stake.integrity.gaps.records import TAG
 from icestake.stake.model import Model
 from icestake.stake.radio.demands import Priority
 

@@ -18,6 +18,7 @@ from icestake.stake.hazard_map.islands import cut_off
 from icestake.stake.hazard_map.kept_bars import NEW_DISKS, OPENING, KeptBars
 from icestake.stake.hazard_map.sheet import Sheet
 from icestake.stake.hazard_map.silence import ALARMING
+from icestake.stake.integrity.gaps import records
 from icestake.stake.model import model_of
 from icestake.stake.ports import Frame, StakeConfig
 from icestake.stake.radio import wire
@@ -180,12 +181,12 @@ class Handheld:
             self._sound_cells[edition] = min(self._sound_cells.get(edition, cells), cells)
         elif kind == RUMOUR:
             self._doubt(SEVERAL if body[-1:] == bytes((SEVERAL,)) else ONE)
-        elif kind in (WORD, RECANT) and len(body) >= vicinity.WORD.size:
-            tag, doubt = divmod(vicinity.WORD.unpack_from(body)[0], 256)
+        elif kind in (WORD, RECANT) and len(body) >= records.WORD.size:
+            tag, doubt = divmod(records.WORD.unpack_from(body)[0], 256)
             self._stakes[tag] = edition
             self._listener.hear_word(self._now_s, arrived_s, body)
-            if doubt == vicinity.NO_PLACE and tag not in self._placed and len(body) % vicinity.WORD.size == 0:
-                self._guess_crack(max(map(abs, vicinity.gaps_in(body).values()), default=0))
+            if doubt == vicinity.NO_PLACE and tag not in self._placed and len(body) % records.WORD.size == 0:
+                self._guess_crack(max(map(abs, records.gaps_in(body).values()), default=0))
             elif doubt != vicinity.NO_PLACE:
                 self._placed.add(tag)
             if kind == RECANT and doubt == vicinity.NO_PLACE and tag not in self._restarted:

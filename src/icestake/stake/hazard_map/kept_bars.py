@@ -16,25 +16,11 @@ from icestake.stake.hazard_map.grid import NAMES, RANGE_CELLS, TILE_CELLS, Grid
 from icestake.stake.hazard_map.vicinity import Vicinity
 from icestake.stake.ledger.disk import Changes, Disk, DiskError
 from icestake.stake.model import Model
-from icestake.stake.ports import DAY_S
 
 OPENING, NEW_DISKS = (slice(first, first + tiles.PLANE_LEAVES) for first in (tiles.OPENING, tiles.NEW_DISKS))
-NEW_DISK_S = DAY_S  # a handheld that hears any edition within this time learns of the loss
 MOST_DRIFT_CELLS = 2 * RANGE_CELLS
 _INHERITED_SLOT, _BARS_SLOT = "inherited bar", "bars"
 _GRID = struct.Struct("<3d2f")  # its origin, a cell's width, and a place within the map's reach of all the quads
-_SLOT, _TIME = "new until", struct.Struct("<d")
-
-
-def new_disk_until_s(disk: Disk, blank_s: float | None, slot: str = _SLOT) -> float:
-    """Until when a stake marks its ground. `blank_s` is the time if it has just booted, late, with an empty disk."""
-    until_s = -math.inf if blank_s is None else blank_s + NEW_DISK_S
-    with contextlib.suppress(DiskError, struct.error):  # the ledger reports a failing disk
-        if blank_s is None:
-            (until_s,) = _TIME.unpack(disk.slot(slot))
-        else:
-            disk.commit(Changes(slots=[(slot, _TIME.pack(until_s))]))
-    return until_s
 
 
 class InheritedBar:

@@ -19,7 +19,8 @@ from itertools import chain
 from icestake.stake.hazard_map import frames
 from icestake.stake.hazard_map.doubts import DOUBT, Doubt, OwedDoubts
 from icestake.stake.hazard_map.silence import ALARMING, NOTABLE, RECORD, SilenceWatch
-from icestake.stake.hazard_map.vicinity import TAG, Known, tag_in
+from icestake.stake.hazard_map.vicinity import Known
+from icestake.stake.integrity.gaps.records import TAG, tag_in
 from icestake.stake.model import Model
 from icestake.stake.ports import Pattern
 from icestake.stake.radio.neighbours import Neighbours

@@ -14,7 +14,8 @@ from icestake.stake.hazard_map.grid import RANGE_CELLS, Grid
 from icestake.stake.hazard_map.rest import Rest
 from icestake.stake.hazard_map.sender import Sender
 from icestake.stake.hazard_map.standpoint import Standpoint
-from icestake.stake.hazard_map.vicinity import NO_PLACE, PAD_M, TAG, Vicinity
+from icestake.stake.hazard_map.vicinity import NO_PLACE, PAD_M, Vicinity
+from icestake.stake.integrity.gaps.records import TAG
 from icestake.stake.model import Model
 from icestake.stake.ports import USABLE_REACH_M, Pattern
 from icestake.stake.radio.demands import Priority

@@ -5,11 +5,9 @@ from collections.abc import Callable, Sequence
 
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.hazard_map import drawing, frames, kept_bars, lease, tiles, vicinity
-from icestake.stake.hazard_map.amnesia import Amnesia
 from icestake.stake.hazard_map.atlas import HAZARDS, MARGIN_CELLS, Atlas
 from icestake.stake.hazard_map.bearings import Bearings
 from icestake.stake.hazard_map.calendar import DRAW, SECOND_CALL, Calendar
-from icestake.stake.hazard_map.cracks import CrackWatch
 from icestake.stake.hazard_map.frames import (
     ALERT,
     ASK,
@@ -31,6 +29,10 @@ from icestake.stake.hazard_map.spot_checks import SpotChecks
 from icestake.stake.hazard_map.standpoint import Standpoint, reach_of
 from icestake.stake.hazard_map.vicinity import Vicinity
 from icestake.stake.hazard_map.witness import Witness
+from icestake.stake.integrity.gaps import records
+from icestake.stake.integrity.gaps.amnesia import Amnesia
+from icestake.stake.integrity.gaps.cracks import CrackWatch
+from icestake.stake.integrity.gaps.suspicions import Suspicions
 from icestake.stake.ledger.disk import Disk
 from icestake.stake.model import Model
 from icestake.stake.ports import DAY_S, USABLE_REACH_M, Estimate, Frame, Pattern, Reading
@@ -82,7 +84,8 @@ class Mapper:
         bearings = Bearings(disk, self._grid.cell_m, was_moved)
         self._vicinity = Vicinity(neighbours.address, neighbours, self._grid, model, unheard, bearings)
         self.spot_checks = SpotChecks(neighbours, self._vicinity, model)
-        self._cracks = CrackWatch(neighbours, self._vicinity, alarms, disk, model)
+        suspicions = Suspicions(lambda now_s: self._calendar.expiry_s(self._calendar.edition(now_s)))
+        self._cracks = CrackWatch(neighbours, suspicions, alarms, disk, model)
         self._witness = Witness(self._vicinity, disk)
         self._inherited, self._has_heard_of_gap = kept_bars.InheritedBar(disk), False
         self._has_all_clear = False  # from a neighbour whose disk is new too
@@ -160,7 +163,7 @@ class Mapper:
 
     def _seek(self, now_s: float, recant: bytes) -> None:
         if vicinity.has_no_place(recant) and self._vicinity.has_voucher(self._own.edition):
-            self.spot_checks.seek(now_s, vicinity.tag_in(recant))
+            self.spot_checks.seek(now_s, records.tag_in(recant))
 
     def speak(self, now_s: float, estimate: Estimate, spoken: int = 0) -> list[bytes]:
         """The frames to send, which are paid for. Those that the stake has `spoken` in this wake serve as pulses."""
@@ -284,7 +287,7 @@ class Mapper:
         if now_s >= self._cracks.due_s:
             speed = math.hypot(self._own.estimate.vx, self._own.estimate.vy) or self._own.estimate.growth_m_per_s / 2
             slipped = self._cracks.slipped
-            if self._cracks.look(now_s, self._own.place, speed):
+            if self._cracks.look(now_s, self._vicinity.offsets(self._own.place), speed):
                 self._owe_gaps(now_s)
             self._atlas.mark_hazards({(each, "opening") for each in self._cracks.slipped - slipped}, is_new=True)
         if self._standing != self._marked and self._own.whereabouts() is not None:
@@ -318,8 +321,8 @@ class Mapper:
     def _gaps(self, most: int) -> bytes:
         own = self._cracks.gaps(most)
         if most > 0 and self._cracks.has_found_closed and self._began_s < self._new_disk_until_s:
-            own = own or vicinity.all_clear(self._vicinity.tag)
-        return own + self._witness.reminders(max(most - len(own) // vicinity.WORD.size, 0))
+            own = own or records.all_clear(self._vicinity.tag)
+        return own + self._witness.reminders(max(most - len(own) // records.WORD.size, 0))
 
     def _begin(self, now_s: float) -> None:
         calendar, estimate, lead_s = (
@@ -388,14 +391,14 @@ class Mapper:
                 self._lookout.alert_again(self._restarted)
                 self._recant_again(now_s)
                 self._atlas.answer(edition, frame[frames.BODY], kind == RECRUIT)
-            elif len(body := frame[frames.BODY]) % vicinity.WORD.size == 0 and body:
+            elif len(body := frame[frames.BODY]) % records.WORD.size == 0 and body:
                 self.lease.hear_word(now_s, arrived_s, body)
                 self._hear_words(now_s, kind, edition, body)
         for edition in (self._own.edition, self._own.edition - 1):
             self._atlas.hear_tiles(edition, tiled[edition % 2])
 
     def _hear_words(self, now_s: float, kind: int, edition: int, body: bytes) -> None:
-        had_vouched = self._vicinity.has_vouched(tag := vicinity.tag_in(body), edition)
+        had_vouched = self._vicinity.has_vouched(tag := records.tag_in(body), edition)
         if kind == RECANT:
             self._seek(now_s, body)
         known = self._vicinity.hear(edition, body)
@@ -403,7 +406,7 @@ class Mapper:
             self.spot_checks.note_word(tag, known)
         if not had_vouched and self._vicinity.has_vouched(tag, edition) and self.lease.is_held(now_s):
             self._join_second_call(now_s)
-        if len(body) > vicinity.WORD.size:
+        if len(body) > records.WORD.size:
             joined = self._cracks.suspicions.mutual(now_s)
             self._cracks.hear(now_s, body)
             if self._cracks.suspicions.mutual(now_s) - joined:
@@ -411,15 +414,15 @@ class Mapper:
             self._witness.hear(body)
             if now_s < self._new_disk_until_s:
                 self._cracks.hear_reminders(now_s, body)
-                self._has_heard_of_gap |= vicinity.names_open_link(body)
-                self._has_all_clear |= vicinity.has_all_clear(body)
+                self._has_heard_of_gap |= records.names_open_link(body)
+                self._has_all_clear |= records.has_all_clear(body)
             self._due_s = min(self._due_s, self._cracks.due_s)
             links = len(self._vicinity.open_links)
             self._vicinity.hear_gaps(edition, body)
             if vicinity.has_no_place(body) and (own := self._own.place) is not None:  # so it can bar none of them
                 for disc in self._vicinity.open_discs(body, own):
                     self._atlas.guess(*disc)
-            if vicinity.names_open_link(body):
+            if records.names_open_link(body):
                 self._rest.stir(self._own.edition, has_hazard=len(self._vicinity.open_links) > links)
         if kind == RECANT:
             self._rest.stir(self._own.edition)
@@ -462,7 +465,7 @@ class Mapper:
                 self._lookout.suspect(now_s, edition - 1, origin)
             self._draw(now_s, place, 0.0 if vouches else self._own.radius)
             if place is not None and self._own.reach_m <= USABLE_REACH_M:
-                around.keep_bearings(place, {about & vicinity.TAG for about, _ in self._standing})
+                around.keep_bearings(place, {about & records.TAG for about, _ in self._standing})
             hazards = self._marked | {(each, "opening") for each in self._cracks.slipped}
             self._atlas.mark_hazards(hazards, is_new=self._rest.has_news(edition))
         self._step += step <= DRAW
@@ -475,7 +478,7 @@ class Mapper:
         self._atlas.note_drawing(must_relay := drawing.must_relay(around))
         self._mark_triangles(place, sheet)
         self._mark_suspected_links(now_s)
-        for offset in self._cracks.unexplained(place):
+        for offset in self._cracks.unexplained(self._vicinity.offsets(place)):
             sheet.bar(tiles.DOUBT, place + offset / 2, MARGIN_CELLS, is_new=False)
         if now_s < self._new_disk_until_s and not self._has_gap_closed:
             sheet.bar(tiles.NEW_DISKS, place, RANGE_CELLS, is_new=False)

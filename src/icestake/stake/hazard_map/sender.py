@@ -1,7 +1,8 @@
 """Seals a stake's frames of the map, and pays for them."""
 
-from icestake.stake.hazard_map import frames, vicinity
+from icestake.stake.hazard_map import frames
 from icestake.stake.hazard_map.frames import ALERT, PULSE, RECANT, RUMOUR, WORD, Editions
+from icestake.stake.integrity.gaps import records
 from icestake.stake.model import Model
 from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.demands import Priority
@@ -16,7 +17,7 @@ class Sender:
         radio = model.sheet.radio
         self.frame_cost = radio.frame_overhead_bytes + frames.FRAMING_BYTES
         self.frame_room = min(radio.max_frame_bytes, 255) - self.frame_cost
-        self.budget, self._word_bytes = budget, is_on * (self.frame_cost + vicinity.WORD.size)
+        self.budget, self._word_bytes = budget, is_on * (self.frame_cost + records.WORD.size)
         self.editions = Editions(survey, -1)
         self.has_vouched = False  # in this life
         self.worded = -9  # the last edition in which it sent a word or a recant

@@ -10,8 +10,9 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from icestake.stake.hazard_map.grid import RANGE_CELLS, Grid
-from icestake.stake.hazard_map.tears import FEWEST_TORN
-from icestake.stake.hazard_map.vicinity import NO_PLACE, PAD_M, TAG, Known, Vicinity
+from icestake.stake.hazard_map.vicinity import NO_PLACE, PAD_M, Known, Vicinity
+from icestake.stake.integrity.gaps.records import TAG
+from icestake.stake.integrity.gaps.tears import FEWEST_TORN
 from icestake.stake.model import Model
 from icestake.stake.radio.link import WILD_SIGMAS, LinkRange, noise_m
 from icestake.stake.radio.neighbours import Neighbours, Peer

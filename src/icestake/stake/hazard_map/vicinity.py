@@ -8,17 +8,14 @@ import numpy as np
 
 from icestake.stake.hazard_map.bearings import Bearings
 from icestake.stake.hazard_map.grid import RANGE_CELLS, Grid
+from icestake.stake.integrity.gaps.records import TAG, WORD, gaps_in, tag_in
 from icestake.stake.model import Model
 from icestake.stake.radio.neighbours import Neighbours
 
 # A word: a stake's tag above its doubt, then its place. The doubt is a radius, in the place's units.
-WORD = struct.Struct("<IHH")
 PLACE = struct.Struct("<HH")
 VOUCHES, NO_PLACE = 0, 255
 UNITS, _WRAP = 16, 1 << 16  # to a cell
-_HALF = _WRAP // 2
-TAG = 0xFFFFFF
-_REMINDS = 0x8000  # marks a reminder. The bits below it are those of the reminded stake's tag
 PAD_M = 6.0  # round where a stake was last known to stand
 MOST_KNOWN = 1024
 _FEWEST_SILENT, _SILENT_ROUNDS = 5, 5
@@ -30,64 +27,9 @@ def word(tag: int, doubt: int, place: complex) -> bytes:
     return (tag << 8 | doubt).to_bytes(4, "little") + pack_place(place)
 
 
-def tag_in(body: bytes) -> int:
-    """Of the stake whose word it begins with."""
-    return int(WORD.unpack_from(body)[0] >> 8)
-
-
 def has_no_place(body: bytes) -> bool:
     """Whether it begins with such a word."""
     return len(body) >= WORD.size and body[0] == NO_PLACE
-
-
-def gap(tag: int, closed: float) -> bytes:
-    """After a word, a record with no doubt says that the link to that stake has opened, and from what range.
-
-    A range of 0 says that it has not: the sender was replanted. It is negative if the link has shrunk from it.
-    """
-    return WORD.pack(tag << 8, int(min(max(closed, -_HALF), _HALF - 1)) % _WRAP, 0)
-
-
-def gaps_in(body: bytes) -> dict[int, int]:
-    """Those ranges, by the tag of each link's far end."""
-    return {tag: closed for tag, closed, changed in _about_links(body) if not changed}
-
-
-def names_open_link(body: bytes) -> bool:
-    """Whether any record tells of one, or reminds of one."""
-    return any(closed for _, closed, _ in _about_links(body))
-
-
-def reminder(near: int, far: int, closed: int) -> bytes:
-    """The same record from a third stake, for `near`, which once told it of that link."""
-    return WORD.pack(far << 8, closed % _WRAP, _REMINDS | near % _REMINDS)
-
-
-def all_clear(near: int) -> bytes:
-    """A reminder of no link: the sender was reminded of some, and has found their ranges to be back."""
-    return reminder(near, near, 0)
-
-
-def has_all_clear(body: bytes) -> bool:
-    return any(whom >= _REMINDS and not closed for _, closed, whom in _about_links(body))
-
-
-def reminders_in(body: bytes, near: int) -> dict[int, int]:
-    return {tag: closed for tag, closed, whom in _about_links(body) if whom == _REMINDS | near % _REMINDS}
-
-
-def suspicion(tag: int, changed: int) -> bytes:
-    """The same record with a count: so many of the sender's links change, all on that stake's side."""
-    return WORD.pack(tag << 8, 0, changed)
-
-
-def suspicions_in(body: bytes) -> dict[int, int]:
-    return {tag: changed for tag, _, changed in _about_links(body) if 0 < changed < _REMINDS}
-
-
-def _about_links(body: bytes) -> list[tuple[int, int, int]]:
-    records = WORD.iter_unpack(body[WORD.size :])
-    return [(head >> 8, (x + _HALF) % _WRAP - _HALF, y) for head, x, y in records if not head & 0xFF]
 
 
 def pack_place(place: complex) -> bytes:
@@ -147,6 +89,15 @@ class Vicinity:
         """To each peer, by tag; or 0."""
         peers = self._neighbours.peers.items()
         return {address & TAG: peer.flat_m * (address & TAG not in self.unranged) for address, peer in peers}
+
+    def offsets(self, own: complex | None) -> dict[int, complex]:
+        """To those peers that have given a place, by address."""
+        known = {address: self.known.get(address & TAG) for address in self._neighbours.peers}
+        return {
+            address: offset
+            for address, each in known.items()
+            if own is not None and each and each.place and (offset := self.offset(each.place, own))
+        }
 
     def keep_bearings(self, own: complex, missed: set[int]) -> None:
         """Of its peers, and of the stakes that it misses."""

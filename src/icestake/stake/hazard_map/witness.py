@@ -2,7 +2,8 @@
 
 from dataclasses import dataclass
 
-from icestake.stake.hazard_map.vicinity import Vicinity, gaps_in, reminder, tag_in
+from icestake.stake.hazard_map.vicinity import Vicinity
+from icestake.stake.integrity.gaps.records import gaps_in, reminder, tag_in
 from icestake.stake.ledger.disk import Disk
 from icestake.stake.ledger.slot import Slot
 

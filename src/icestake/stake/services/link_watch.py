@@ -6,8 +6,8 @@ from collections.abc import Callable, Sequence
 from icestake.stake.clock.timekeeper import Timekeeper
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.hazard_map.mapper import Mapper
-from icestake.stake.hazard_map.unranged import UnrangedLinks
 from icestake.stake.integrity.failure_detector import FailureDetector
+from icestake.stake.integrity.gaps.unranged import UnrangedLinks
 from icestake.stake.model import Model
 from icestake.stake.radio.demands import Action
 from icestake.stake.radio.neighbours import Neighbours, Peer

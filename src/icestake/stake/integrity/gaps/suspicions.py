@@ -3,23 +3,23 @@
 The link between those two may be down for many hours. So each word is kept, and any stake that hears both joins them.
 """
 
-from icestake.stake.hazard_map.calendar import Calendar
-from icestake.stake.hazard_map.vicinity import gaps_in, suspicions_in, tag_in
-from icestake.stake.model import Model
+from collections.abc import Callable
+
+from icestake.stake.integrity.gaps.records import gaps_in, suspicions_in, tag_in
 
 FEWEST_CHANGED = 3  # by the counts of a suspected link's two ends, which both count it. One link alone may misread
 MOST_WORDS = 256
 
 
 class Suspicions:
-    def __init__(self, model: Model) -> None:
-        self._calendar = Calendar(model)
+    def __init__(self, until_s: Callable[[float], float]) -> None:
+        self._until_s = until_s
         self._words: dict[tuple[int, int], tuple[int, float]] = {}  # by sender's and far end's tags: count, and expiry
 
     def hear(self, now_s: float, body: bytes) -> None:
         """Takes a neighbour's word, and the records that follow it. An alarm or a denial settles a link."""
         self._words = {link: word for link, word in self._words.items() if now_s < word[1]}
-        near, until_s = tag_in(body), self._calendar.expiry_s(self._calendar.edition(now_s))
+        near, until_s = tag_in(body), self._until_s(now_s)
         for far in gaps_in(body):
             self._words.pop((near, far), None)
         for far, changed in suspicions_in(body).items():

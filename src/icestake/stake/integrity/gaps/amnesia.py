@@ -6,17 +6,29 @@ See journal/handhelds/a-wipe-hid-a-gap-after-a-day.md.
 
 import contextlib
 import math
+import struct
 from collections.abc import Iterable
 
-from icestake.stake.hazard_map.kept_bars import NEW_DISK_S, new_disk_until_s
-from icestake.stake.hazard_map.tears import FEWEST_TORN
+from icestake.stake.integrity.gaps.tears import FEWEST_TORN
 from icestake.stake.ledger.disk import Changes, Disk, DiskError, peer_of
-from icestake.stake.ports import Reading
+from icestake.stake.ports import DAY_S, Reading
 from icestake.stake.radio.neighbours import Neighbours
 
 LATE_START_S = 3600.0  # an empty disk so early in a survey is taken for a late start, as that of a host
 CROSSED_SHARE = 0.2  # of its links: a gap beside a stake crosses more, and in a crowd some links are always new
-_SLOT = "amnesia until"
+NEW_DISK_S = DAY_S  # a handheld that hears any edition within this time learns of the loss
+_SLOT, _TIME = "amnesia until", struct.Struct("<d")
+
+
+def new_disk_until_s(disk: Disk, blank_s: float | None, slot: str = "new until") -> float:
+    """Until when a stake marks its ground. `blank_s` is the time if it has just booted, late, with an empty disk."""
+    until_s = -math.inf if blank_s is None else blank_s + NEW_DISK_S
+    with contextlib.suppress(DiskError, struct.error):  # the ledger reports a failing disk
+        if blank_s is None:
+            (until_s,) = _TIME.unpack(disk.slot(slot))
+        else:
+            disk.commit(Changes(slots=[(slot, _TIME.pack(until_s))]))
+    return until_s
 
 
 class Amnesia:

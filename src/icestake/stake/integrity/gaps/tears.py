@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from icestake.stake.hazard_map.history import History, Step
+from icestake.stake.integrity.gaps.history import History, Step
 from icestake.stake.model import Model
 from icestake.stake.radio.link import noise_m
 from icestake.stake.radio.neighbours import CHECKED, Neighbours

@@ -10,9 +10,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from icestake.stake.hazard_map.grid import RANGE_CELLS
 from icestake.stake.ports import DAY_S
 
+RANGE_CELLS = 4.0  # offsets are in quarters of the radio's range
 SIGMAS, LINK_SIGMAS = 5.0, 3.0
 STRAINS = 1.5  # the jump must be so many times what the even strain does to a long link
 SLIP_SHARE = 0.45  # and this share of its slip, which a line that is a little askew takes for opening

@@ -14,9 +14,9 @@ from statistics import median_low
 import numpy as np
 
 from icestake.stake.core.alarms import Alarms
-from icestake.stake.hazard_map import tears
-from icestake.stake.hazard_map.history import History, Step
-from icestake.stake.hazard_map.opening import (
+from icestake.stake.integrity.gaps import tears
+from icestake.stake.integrity.gaps.history import History, Step
+from icestake.stake.integrity.gaps.opening import (
     CHANGED_M,
     FEWEST_ACROSS,
     FEWEST_LINKS,
@@ -28,17 +28,8 @@ from icestake.stake.hazard_map.opening import (
     one_sided,
     uneven,
 )
-from icestake.stake.hazard_map.suspicions import Suspicions
-from icestake.stake.hazard_map.vicinity import (
-    TAG,
-    Vicinity,
-    gap,
-    gaps_in,
-    reminders_in,
-    suspicion,
-    suspicions_in,
-    tag_in,
-)
+from icestake.stake.integrity.gaps.records import TAG, gap, gaps_in, reminders_in, suspicion, suspicions_in, tag_in
+from icestake.stake.integrity.gaps.suspicions import Suspicions
 from icestake.stake.ledger.disk import Changes, Disk, DiskError, peer_of
 from icestake.stake.model import Model
 from icestake.stake.ports import DAY_S, Reading
@@ -65,8 +56,10 @@ _GAP, _ADDRESS = struct.Struct("<Qd"), struct.Struct("<Q")
 class CrackWatch:
     """It looks at the links' steps, at their own rates for a crack that has just begun, and at their slow trends."""
 
-    def __init__(self, neighbours: Neighbours, vicinity: Vicinity, alarms: Alarms, disk: Disk, model: Model) -> None:
-        self._neighbours, self._vicinity, self._alarms = neighbours, vicinity, alarms
+    def __init__(
+        self, neighbours: Neighbours, suspicions: Suspicions, alarms: Alarms, disk: Disk, model: Model
+    ) -> None:
+        self._neighbours, self._tag, self._alarms = neighbours, neighbours.address & TAG, alarms
         self._disk, self._model = disk, model
         self._histories: dict[int, History] = {}  # this and the next are by address
         # The standing alarms: each link's range before it opened. It is negative if the crack's slip shrinks the link.
@@ -89,7 +82,7 @@ class CrackWatch:
         self._excused_s: dict[int, float] = {}  # ... and until when their links' steps therefore count for nothing
         self._denied: set[int] = set()  # those to be told the same of this stake
         self._suspected: dict[int, int] = {}  # links that wait for their far end's word, and how many change with each
-        self.suspicions = Suspicions(model)
+        self.suspicions = suspicions
         self.slipped: set[int] = set()  # links that a crack seems to cross. They are barred, but raise no alarm
         self._parted: set[int] = set()  # those of them that all their growth shows, as of the last look
         self._has_past = False  # the logs may hold readings that no look has seen
@@ -166,7 +159,7 @@ class CrackWatch:
             if now_s >= self._warned_s:
                 self._look_s = self.due_s = now_s
             self._warned_s = now_s + max(WARNED_ROUNDS * self._model.round_s, 2 * LOOK_S)
-        if (closed := told.get(self._vicinity.tag)) is not None:
+        if (closed := told.get(self._tag)) is not None:
             for address in (each for each in self._neighbours.peers if each & TAG == tag_in(body)):
                 if not closed:
                     self._denying.add(address)
@@ -174,7 +167,7 @@ class CrackWatch:
                     self._told_m[address] = closed * self._model.range_unit_m
                 self.due_s = now_s
         self.suspicions.hear(now_s, body)
-        if self._vicinity.tag in suspicions_in(body):
+        if self._tag in suspicions_in(body):
             self._told_m, self.due_s = self._told_m | self._agreed(now_s), now_s
 
     def _agreed(self, now_s: float) -> dict[int, float]:
@@ -182,19 +175,19 @@ class CrackWatch:
         return {
             address: self._sound_m(address)
             for address, changed in self._suspected.items()
-            if address in self._histories and self.suspicions.confirm(now_s, self._vicinity.tag, address & TAG, changed)
+            if address in self._histories and self.suspicions.confirm(now_s, self._tag, address & TAG, changed)
         }
 
     def hear_reminders(self, now_s: float, body: bytes) -> None:
         """For a stake that may have lost its alarms with its disk."""
-        for tag, closed in reminders_in(body, self._vicinity.tag).items():
+        for tag, closed in reminders_in(body, self._tag).items():
             if closed and not self.is_open_to(tag) and len(self._reminded_m) < MOST_LINKS:
                 self._reminded_m[tag], self.due_s = closed * self._model.range_unit_m, now_s
 
-    def look(self, now_s: float, own: complex | None, speed_m_per_s: float) -> bool:
+    def look(self, now_s: float, offsets: dict[int, complex], speed_m_per_s: float) -> bool:
         """Call it from `due_s` on. True if it has begun to suspect a link, whose far end should be told."""
         least, peers = max(LEAST_M_PER_S, ROUGH_SHARE * speed_m_per_s), self._neighbours.peers
-        found, self._told_m, offsets = self._told_m, {}, self._offsets(own)
+        found, self._told_m = self._told_m, {}
         found, suspected = self._still_open() | found, set(self._suspected)
         if now_s >= self._look_s:
             if 2 * len(offsets) > len(peers) and self._has_past:
@@ -225,7 +218,7 @@ class CrackWatch:
         if now_s >= self._compared_s:
             self._keep_undated({})
         is_warned = bool(self._closed_m) or now_s < self._warned_s
-        accuses, tag = self.suspicions.accuses, self._vicinity.tag
+        accuses, tag = self.suspicions.accuses, self._tag
         doubted = {each for each in offsets if is_warned or accuses(now_s, each & TAG, tag)}
         self.slipped = doubted and doubted & self._slipped()
         self.slipped |= self._parted - self._closed_m.keys()
@@ -241,9 +234,9 @@ class CrackWatch:
         least_m = max(2 * self._closed_within_m, median_low(changes_m.values()) / RIGID_SHARE)
         return {each for each, change_m in changes_m.items() if change_m > least_m}
 
-    def unexplained(self, own: complex) -> list[complex]:
+    def unexplained(self, offsets: dict[int, complex]) -> list[complex]:
         """The offsets of the links across which a slow gap cannot be ruled out. It is 0 for an end without a place."""
-        offsets, links, unplaced = self._offsets(own), [], []
+        links, unplaced = [], []
         for address, each in self._histories.items():
             if address in self._neighbours.peers and (crept_m := each.crept_m) is not None and not each.link.disputed:
                 if address in offsets:
@@ -314,14 +307,6 @@ class CrackWatch:
             return history.take(reading)
         self._histories[address] = History(self._model, reading)
         return True
-
-    def _offsets(self, own: complex | None) -> dict[int, complex]:
-        known = {address: self._vicinity.known.get(address & TAG) for address in self._neighbours.peers}
-        return {
-            address: offset
-            for address, each in known.items()
-            if own is not None and each and each.place and (offset := Vicinity.offset(each.place, own))
-        }
 
     def _stretching(self, offsets: dict[int, complex], least: float) -> Iterator[tuple[int, list[np.ndarray]]]:
         """For the latest rates and the trends, if any is fast: how many grow; addresses, offsets, rates, errors."""

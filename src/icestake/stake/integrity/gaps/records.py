@@ -1,0 +1,63 @@
+"""What a stake tells its neighbours of links, after its word."""
+
+import struct
+
+WORD = struct.Struct("<IHH")
+TAG = 0xFFFFFF
+_WRAP, _HALF = 1 << 16, 1 << 15
+_REMINDS = 0x8000  # marks a reminder. The bits below it are those of the reminded stake's tag
+
+
+def tag_in(body: bytes) -> int:
+    """Of the stake whose word it begins with."""
+    return int(WORD.unpack_from(body)[0] >> 8)
+
+
+def gap(tag: int, closed: float) -> bytes:
+    """After a word, a record with no doubt says that the link to that stake has opened, and from what range.
+
+    A range of 0 says that it has not: the sender was replanted. It is negative if the link has shrunk from it.
+    """
+    return WORD.pack(tag << 8, int(min(max(closed, -_HALF), _HALF - 1)) % _WRAP, 0)
+
+
+def gaps_in(body: bytes) -> dict[int, int]:
+    """Those ranges, by the tag of each link's far end."""
+    return {tag: closed for tag, closed, changed in _about_links(body) if not changed}
+
+
+def names_open_link(body: bytes) -> bool:
+    """Whether any record tells of one, or reminds of one."""
+    return any(closed for _, closed, _ in _about_links(body))
+
+
+def reminder(near: int, far: int, closed: int) -> bytes:
+    """The same record from a third stake, for `near`, which once told it of that link."""
+    return WORD.pack(far << 8, closed % _WRAP, _REMINDS | near % _REMINDS)
+
+
+def all_clear(near: int) -> bytes:
+    """A reminder of no link: the sender was reminded of some, and has found their ranges to be back."""
+    return reminder(near, near, 0)
+
+
+def has_all_clear(body: bytes) -> bool:
+    return any(whom >= _REMINDS and not closed for _, closed, whom in _about_links(body))
+
+
+def reminders_in(body: bytes, near: int) -> dict[int, int]:
+    return {tag: closed for tag, closed, whom in _about_links(body) if whom == _REMINDS | near % _REMINDS}
+
+
+def suspicion(tag: int, changed: int) -> bytes:
+    """The same record with a count: so many of the sender's links change, all on that stake's side."""
+    return WORD.pack(tag << 8, 0, changed)
+
+
+def suspicions_in(body: bytes) -> dict[int, int]:
+    return {tag: changed for tag, _, changed in _about_links(body) if 0 < changed < _REMINDS}
+
+
+def _about_links(body: bytes) -> list[tuple[int, int, int]]:
+    records = WORD.iter_unpack(body[WORD.size :])
+    return [(head >> 8, (x + _HALF) % _WRAP - _HALF, y) for head, x, y in records if not head & 0xFF]
