@@ -56,6 +56,7 @@ def _with(stakes: Stakes, rows: pa.Table) -> Stakes:
     columns = {name: np.append(getattr(stakes, name), rows[name]) for name in ("x", "y", "z", "gps", "planted_s")}
     columns |= {name: np.append(getattr(stakes, name), zeros) for name in ("vx_m_per_day", "vy_m_per_day")}
     columns["gateway"] = np.append([*map(stakes.is_gateway, range(len(stakes)))], rows["gateway"])
+    columns["sweep_number"] = np.append(stakes.numbers, zeros + np.nan)
     climbs = None if stakes.vz_m_per_day is None else np.append(stakes.vz_m_per_day, zeros)
     more = {"ids": stakes.ids + rows["id"].to_pylist(), "groups": stakes.groups + [()] * len(rows)}
     return replace(stakes, vz_m_per_day=climbs, **more, **columns)  # type: ignore[arg-type]

@@ -39,6 +39,7 @@ from icestake.stake.ports import address
 from icestake.stake.uplink.seals import stake_key
 from icestake.world.document import read_bytes
 from icestake.world.scenario import SCENARIO_FILE, Scenario, load_scenario
+from icestake.world.tables import stakes_csv
 
 STAKE_FILE, HANDHELD_FILE, GROUND_FILE = "stake.toml", "handheld.toml", "ground.json"
 MANIFEST_FILE, WAYPOINTS_FILE = "manifest.csv", "planting.gpx"
@@ -147,6 +148,7 @@ class Fleet:
         document = tomllib.loads(scenario.files[SCENARIO_FILE].decode()) | ({"start": start} if start else {})
         document |= {"survey": survey} if survey else {}
         files = scenario.files | scenario.sidecars | {SCENARIO_FILE: PROVISIONED + tomli_w.dumps(document).encode()}
+        files["stakes.csv"] = stakes_csv(scenario.stakes.with_fixed_numbers())
         for name, content in files.items():
             (folder / name).write_bytes(content)
         self.folder = folder

@@ -38,6 +38,7 @@ def stake_text(source: str, stake_id: str, devices: Devices) -> str:
                 usual |= _keys_of(device, fleet, list(compress(stakes.ids, has_it)))
     for key in "id", "altitude_m", "devices":
         del shared[key]
+    shared.pop("number", None)
     shared.pop("mark", None)  # it is of another hole
     if sample != own and shared.pop("receipt_key", None):
         with suppress(NotTheOfficeError):

@@ -155,6 +155,7 @@ class StakeConfig:
     # It believes only receipts that the office has sealed with this. Empty: nobody can forge any, as in a run.
     receipt_key: bytes | None = b""  # None: anybody can, so no receipt makes it let go of a reading
     mark: Mark | None = None
+    number: int | None = None  # names it in sets of stakes, and no estimate may use it. None: the office is not told
 
 
 class Fix(NamedTuple):

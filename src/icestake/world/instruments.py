@@ -41,8 +41,11 @@ def stake_configs(scenario: Scenario, rows: np.ndarray, without: frozenset[str] 
         scenario.readings is not None,
         scenario.designation,
     )
+    stakes = scenario.stakes
     return [
-        StakeConfig(scenario.stakes.ids[row], altitude_m, *common, scenario.stakes.is_gateway(row), mark=mark)
+        StakeConfig(
+            stakes.ids[row], altitude_m, *common, stakes.is_gateway(row), mark=mark, number=int(stakes.numbers[row])
+        )
         for row, altitude_m, mark in zip(rows, altitudes_m(scenario, rows).tolist(), marks(scenario, rows), strict=True)
     ]
 

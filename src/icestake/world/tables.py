@@ -15,11 +15,13 @@ from pathlib import Path
 import numpy as np
 
 from icestake.errors import UserError
+from icestake.stake.sweep.runs import MOST_NUMBERS
+from icestake.world.numbering import numbered
 from icestake.world.sheet import Sheet, read_sheet
 
 STAKE_COLUMNS = ("id", "x", "y", "gps")
 OPTIONAL_STAKE_COLUMNS = ("z", "vx_m_per_day", "vy_m_per_day", "group", "planted_s")
-CLIMB, GATEWAY = "vz_m_per_day", "gateway"
+CLIMB, GATEWAY, NUMBER = "vz_m_per_day", "gateway", "sweep_number"
 UNIX_FROM_S = 5e8  # 1985 as a Unix time, and longer than any survey
 _NO_RANGE = {"", "na", "n/a", "#n/a", "nan", "null"}  # how loggers and spreadsheets write a failed exchange
 _DATE = re.compile(r"\d[-/:]\d")
@@ -42,6 +44,7 @@ class Stakes:
     ignored: Sequence[str] = ()  # the file's other columns
     vz_m_per_day: np.ndarray | None = None  # None if it is 0 for all
     gateway: np.ndarray | None = None  # whether each has an uplink to the office; None if none has
+    sweep_number: np.ndarray | None = None  # None until a fleet has fixed them; NaN in a row that was added since
 
     def __len__(self) -> int:
         return len(self.ids)
@@ -58,6 +61,15 @@ class Stakes:
     @cached_property
     def group_names(self) -> list[str]:
         return sorted({name for names in self.groups for name in names})
+
+    @cached_property
+    def numbers(self) -> np.ndarray:
+        """What each stake is told as its `number`."""
+        return numbered(self.ids, self.xy, self.sweep_number)
+
+    def with_fixed_numbers(self) -> "Stakes":
+        """So that no later change of the table renumbers a stake."""
+        return replace(self, sweep_number=self.numbers.astype(float))
 
     def is_gateway(self, row: int) -> bool:
         return self.gateway is not None and bool(self.gateway[row])
@@ -82,7 +94,7 @@ class Readings:
 
 def read_stakes(path: Path | str, as_run: bool = False) -> Stakes:
     """With `as_run` it is a run's copy, which may be from when `CLIMB` and `GATEWAY` were ignored and held anything."""
-    sheet = read_sheet(Path(path), STAKE_COLUMNS, OPTIONAL_STAKE_COLUMNS, exact=[CLIMB, GATEWAY])
+    sheet = read_sheet(Path(path), STAKE_COLUMNS, OPTIONAL_STAKE_COLUMNS, exact=[CLIMB, GATEWAY, NUMBER])
     ids = sheet.texts("id")
     _refuse_repeats(sheet.path, sheet.lines, ids)
     x, y, z, vx, vy, planted_s = sheet.numbers(
@@ -100,8 +112,18 @@ def read_stakes(path: Path | str, as_run: bool = False) -> Stakes:
         (vz,) = sheet.numbers(vz_m_per_day=0.0)
     with suppress(*ignored):
         gateway = sheet.flags(GATEWAY)
-    rare = [column if column.any() else None for column in (vz, gateway)]
+    rare = [column if column.any() else None for column in (vz, gateway)] + [_sweep_numbers(sheet)]
     return Stakes(ids, x, y, np.nan_to_num(z), gps, vx, vy, planted_s, groups, sheet.lines, sheet.ignored, *rare)
+
+
+def _sweep_numbers(sheet: Sheet) -> np.ndarray | None:
+    (given,) = sheet.numbers(sweep_number=np.nan)
+    is_given, most = ~np.isnan(given), MOST_NUMBERS - len(given)
+    is_unsound = (given < 0) | (given >= most) | (given != given.round())
+    _refuse_any(sheet, is_given & is_unsound, f"{NUMBER} must be a whole number from 0, and under {most}")
+    is_given[np.unique(given, return_index=True)[1]] = False
+    _refuse_any(sheet, is_given, f"another stake has this {NUMBER}; leave it empty in a new row")
+    return None if np.isnan(given).all() else given
 
 
 def without_padding(stakes: Stakes, path: Path) -> Stakes:
@@ -119,6 +141,7 @@ def stakes_csv(stakes: Stakes) -> bytes:
     writer = csv.writer(text := io.StringIO(newline=""))
     rare = {} if stakes.vz_m_per_day is None else {CLIMB: stakes.vz_m_per_day.tolist()}
     rare |= {} if stakes.gateway is None else {GATEWAY: stakes.gateway.astype(int).tolist()}
+    rare |= {} if stakes.sweep_number is None else {NUMBER: stakes.numbers.tolist()}
     writer.writerow([*STAKE_COLUMNS, *OPTIONAL_STAKE_COLUMNS, *rare])
     writer.writerows(
         zip(stakes.ids, x, y, stakes.gps.astype(int), z, vx, vy, groups, planted_s, *rare.values(), strict=True)

@@ -17,6 +17,7 @@ from icestake.engines.device.mark import MarkTable
 from icestake.engines.secret import LEAST_BYTES, SIGNATURE_BYTES, read_secret
 from icestake.errors import UserError
 from icestake.stake.ports import StakeConfig, address
+from icestake.stake.sweep.runs import MOST_NUMBERS
 from icestake.stake.uplink.frames import refuse_small_frames
 from icestake.storage.sqlite import disk_path
 from icestake.world.document import Table, read_document
@@ -86,6 +87,7 @@ class Devices(Table):
 
 class StakeFile(Table):
     id: str = Field(min_length=1)
+    number: int | None = Field(default=None, ge=0, lt=MOST_NUMBERS)
     altitude_m: float = Field(ge=ALTITUDES_M[0], le=ALTITUDES_M[1])
     box: list[float]
     round_s: float = Field(default=60.0, ge=1, le=86400)
@@ -217,6 +219,7 @@ def config_of(file: StakeFile, path: Path) -> Config:
     owner, _, key = (file.receipt_key or "").partition("-")
     is_own = owner == f"{address(file.id):012x}"  # a copy of another stake's file would believe no receipt
     told = dataclasses.replace(told, head_start=file.head_start, receipt_key=bytes.fromhex(key) if is_own else None)
+    told = dataclasses.replace(told, number=file.number)
     if file.devices.uplink:
         refuse_small_frames(sheet.radio, path)
         told = dataclasses.replace(told, is_gateway=True)
@@ -265,5 +268,5 @@ def config_text(
     usual |= {"altimeter": "/dev/ttyUSB1"} if shared.get("terrain", {}).get("altimeter") == "live" else {}
     usual |= {"uplink": f"{devices.get('data', DATA)}/uplink"} if scenario.stakes.is_gateway(row) else {}
     altitude_m = float(scenario.ice.altitudes(scenario.stakes.planted_s[row], np.array([row]))[0])
-    own = {"id": stake_id, "altitude_m": altitude_m, "devices": {**usual, **devices}}
-    return tomli_w.dumps(own | shared)
+    own = {"id": stake_id, "number": int(scenario.stakes.numbers[row]), "altitude_m": altitude_m}
+    return tomli_w.dumps(own | {"devices": {**usual, **devices}} | shared)

@@ -95,6 +95,8 @@ def _run_until_changed(updates: Updates, clock: Clock, publish: Publish | None, 
         told = replace(fitting_its_disk(config, disk), just_planted=take_word(config) or silent_s >= WINDOW_S)
         if told.receipt_key is None and config.office_key:
             log.warning("its file has no receipt_key of its own, so it keeps all readings until a crew collects them")
+        if told.number is None:
+            log.warning("its file has no number, so it tells the office nothing; write it again with `stake --write`")
 
         station.is_prompt = told.just_planted and can_sprint(told.sheet.radio, told.round_s)
 
