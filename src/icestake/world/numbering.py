@@ -1,4 +1,4 @@
-"""Numbers stakes along a Hilbert curve through their waypoints, so that a district's stakes make few runs of numbers."""
+"""Numbers stakes along a Hilbert curve through their waypoints, so that a district is a few runs of numbers."""
 
 from collections.abc import Sequence
 
