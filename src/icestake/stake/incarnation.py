@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from icestake.stake.bootstrap.anchors import Anchors
 from icestake.stake.clock.timekeeper import Timekeeper
 from icestake.stake.core.alarms import Alarms
-from icestake.stake.flood.relay import Relay, Subscriber
+from icestake.stake.flood.relay import Relay
 from icestake.stake.gnss.station import STAMP_ROUNDS
 from icestake.stake.hazard_map.calendar import Calendar
 from icestake.stake.hazard_map.mapper import Mapper
@@ -20,7 +20,7 @@ from icestake.stake.ledger.disk import Disk
 from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS, Ledger
 from icestake.stake.ledger.records import tag
 from icestake.stake.model import Model
-from icestake.stake.ports import Estimate, Explanation, Fix, Frame, Output, Pattern, Reading, StakeConfig, address
+from icestake.stake.ports import Estimate, Explanation, Fix, Frame, Output, Reading, StakeConfig, address
 from icestake.stake.radio import wire
 from icestake.stake.radio.budget import Supply
 from icestake.stake.radio.demands import Action, Demand, Priority
@@ -57,6 +57,7 @@ class Incarnation:
         transmitter: Transmitter,
         alarms: Alarms,
         planner: Planner,
+        relay: Relay,
         move: Move | None = None,
     ) -> None:
         self._transmitter, budget = transmitter, transmitter.budget
@@ -93,8 +94,8 @@ class Incarnation:
         self._failure_detector = FailureDetector(
             neighbours, anchors.beacons, outbox, alarms, disk, model, None if move else now_s
         )
-        urgent = [Subscriber(anchors.disputes.flood, anchors.disputes.hear)]
-        self._relay = Relay(urgent, framer.whole_body, is_heard=not (self._is_on_battery or model.replayed))
+        if not model.replayed:
+            relay.subscribe(anchors.disputes.flood, self._hear_disputes)
         restarted_s = now_s if now_s >= FIRST_BOOT_ROUNDS * model.round_s else None
         new_until_s = new_disk_until_s(disk, blank_s := restarted_s if ledger.evidence_s is None else None)
         if clock.timer_s and not (move or ledger.recall(1)):  # it booted without readings, and at another time
@@ -187,7 +188,7 @@ class Incarnation:
             estimate = self.locator.publisher.carry(now_s)
             payloads = self._mapper.speak(now_s, estimate)
             self._follow_lease(now_s)
-            return Output(payloads, self._clock.vouch(estimate), [], [], relay_on=self._relay_on)
+            return Output(payloads, self._clock.vouch(estimate), [], [], relay_on=self._mapper.relay_on)
         self._speaker.sent_bytes = len(ranges_m) * self._model.sheet.ranging.exchange_bytes
         self._take_ranges(now_s, ranges_m)
         if planner.effort is Effort.THOUGHT:
@@ -205,7 +206,7 @@ class Incarnation:
         self._follow_lease(now_s)
         self.notes = []
         self._rest(now_s, estimate)
-        return output._replace(payloads=payloads, estimate=self._clock.vouch(estimate), relay_on=self._relay_on)
+        return output._replace(payloads=payloads, estimate=self._clock.vouch(estimate), relay_on=self._mapper.relay_on)
 
     def _rest(self, now_s: float, estimate: Estimate) -> None:
         """Ends a wake in which the survey ran, with what it wants of the next."""
@@ -227,24 +228,18 @@ class Incarnation:
     def relay(self, clock_s: float, frames: Sequence[Frame], timer_s: float) -> list[bytes]:
         now_s = self._clock.now_s + timer_s - self._clock.timer_s
         frames = [Frame(t_s + now_s - clock_s, payload) for t_s, payload in frames]
-        urgent = [each for each in frames if any(pattern.fits(each.payload) for pattern in self._relay.patterns)]
-        for message in filter(self._clock.agrees, self.deframer.messages(urgent)):
-            self._relay.hear(now_s, message)
-        self._framer.tick = self._clock.tick_at(now_s)
-        return self._urgent_frames() + self._mapper.relay(now_s, [each for each in frames if each not in urgent])
+        return self._mapper.relay(now_s, frames) if frames else []
 
-    @property
-    def _relay_on(self) -> tuple[Pattern, ...]:
-        return self._mapper.relay_on + (() if self.neighbours.listens else self._relay.patterns)
+    def _hear_disputes(self, body: bytes, now_s: float) -> None:
+        self.anchors.disputes.hear(body, now_s)
+        self._planner.rouse(Effort.THOUGHT)
 
-    def _urgent_frames(self) -> list[bytes]:
-        if not (sections := self._relay.sections()) or self.neighbours.listens:
-            return []
-        self._framer.calm = False
-        return [frame for section in sections for frame in self._speaker.aside(*section)]
+    def hear_briefly(self, frames: Sequence[Frame]) -> Sequence[Frame]:
+        """In a wake that the survey sleeps through. Returns the frames that are left for it."""
+        return self._mapper.sift(frames)
 
     def keep_appointment(self, address: int) -> list[int]:
-        """Begins a wake that is only for one link. `leave_appointment` ends it."""
+        """Begins a brief wake, with one link or none. `leave_appointment` ends it."""
         return self._links.keep_appointment(self._clock.now_s, address)
 
     def leave_appointment(self, ranges_m: Sequence[float | None]) -> Output:
@@ -255,7 +250,9 @@ class Incarnation:
             self._planner.rouse(Effort.THOUGHT)
         elif self._alarms.standing != standing:
             self._planner.rouse(Effort.ERRAND)
-        return Output([], self._clock.vouch(self.locator.publisher.carry(now_s)), [], [], relay_on=self._relay_on)
+        estimate = self.locator.publisher.carry(now_s)
+        payloads = self._mapper.speak(now_s, estimate) if self._planner.has_services else []
+        return Output(payloads, self._clock.vouch(estimate), [], [], relay_on=self._mapper.relay_on)
 
     def _take_ranges(self, now_s: float, ranges_m: Sequence[float | None]) -> None:
         if self._links.take(now_s, ranges_m, self.locator, self._reception.seat):
@@ -284,7 +281,7 @@ class Incarnation:
 
     def _speak(self, now_s: float, unheard: bool) -> list[bytes]:
         self._review_timetable(now_s)
-        return self._urgent_frames() + self._speaker.speak(now_s, unheard)
+        return self._speaker.speak(now_s, unheard)
 
     def _map_needs_air(self, now_s: float) -> bool:
         """A handheld is near, or all stakes give their words at once, which the common window could not hold."""

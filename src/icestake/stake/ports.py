@@ -297,6 +297,7 @@ class Sleep(NamedTuple):
     The radio holds frames, and the receiver fixes, until then. Nothing is sent but at a wake.
     A frame that fits `wake_on`, a submission, a collection or a receipt brings the wake forward, to the first of
     `rouse_s`, `rouse_s + round_s` and so on that is `NOTICE_ROUNDS` later. A wake may come late, as after a pause.
+    A frame that fits `tick_on` brings it forward likewise, to the first of `tick_s`, `tick_s + period_s` and so on.
     Windows count only if the data sheet has `power`. From a boot to the first wake the radio is on.
     """
 
@@ -305,6 +306,9 @@ class Sleep(NamedTuple):
     answer: tuple[Window, ...] | None = None  # likewise for an exchange, from `NOTICE_ROUNDS` after this wake
     wake_on: tuple[Pattern, ...] = ()
     rouse_s: float | None = None  # None: as soon as the notice allows
+    tick_on: tuple[Pattern, ...] = ()
+    tick_s: float | None = None  # likewise
+    period_s: float = 1.0
 
 
 class Output(NamedTuple):

@@ -7,6 +7,7 @@ from icestake.stake.bootstrap.anchors import Anchors
 from icestake.stake.bp.belief import Belief
 from icestake.stake.clock.timekeeper import Timekeeper
 from icestake.stake.core.alarms import Alarms
+from icestake.stake.flood.relay import Relay
 from icestake.stake.incarnation import Incarnation
 from icestake.stake.integrity.displacement import Move
 from icestake.stake.ledger.disk import Disk
@@ -42,11 +43,13 @@ class Stake:
         self._budget = self._transmitter.budget
         self.seed = survey_seed(model, config.survey)
         self._duplicates = Duplicates(config.sheet.radio)
+        self._exchange_bytes = config.sheet.ranging.exchange_bytes
+        self._relay = Relay(model, self._budget, self.seed, self.address)
         self._reporter = Reporter(config, model, self._budget, disk, is_restart)
         self._planner = Planner(config, model, self._budget.agenda, self._clock.now_s)
         self.timetable = self._planner.timetable
-        self._set_aside: tuple[Sequence[Frame], Sequence[Fix]] | None = None  # at appointments, for the next other wake
-        self._lasting = config, model, disk, self._clock, self._transmitter, self.alarms, self._planner
+        self._set_aside: tuple[Sequence[Frame], Sequence[Fix]] | None = None  # at brief wakes, for the next full one
+        self._lasting = config, model, disk, self._clock, self._transmitter, self.alarms, self._planner, self._relay
         self.life = Incarnation(*self._lasting)
 
     @property
@@ -82,19 +85,20 @@ class Stake:
 
     def _listen(self, now_s: float, frames: Sequence[Frame], fixes: Sequence[Fix], timer_s: float | None) -> list[int]:
         is_live = bool(frames or fixes)  # what was set aside may be from before a silence
+        clock, planner = self._clock, self._planner
+        is_brief = timer_s is not None and planner.is_brief(timer_s, frames)
+        frames = self._relay.sift(self._duplicates.sift(frames, now_s if timer_s is None else timer_s))
         if self._set_aside:
             frames, fixes, self._set_aside = [*self._set_aside[0], *frames], [*self._set_aside[1], *fixes], None
-        if self.timetable and timer_s is not None and self.timetable.is_appointment(timer_s):
-            self._set_aside = frames, fixes
-            self._clock.wake(now_s, timer_s, (), (), is_extra=True)
-            self._clock.refill(self._transmitter)
-            self.timetable.begin(timer_s, 0)
-            return self.life.keep_appointment(self.timetable.appointed)
-        clock, frames = self._clock, self._duplicates.sift(frames, now_s if timer_s is None else timer_s)
-        frames = self._reporter.sift(frames)
-        heard, dated = clock.wake(now_s, timer_s, frames, fixes)
+        if planner.has_services:
+            frames = self._reporter.sift(frames)
+        last_s = clock.now_s
+        heard, dated = clock.wake(now_s, timer_s, frames, () if is_brief else fixes, is_extra=is_brief)
+        planner.begin(clock.now_s, clock.timer_s, clock.rounds)
+        self._relay.hear(clock.now_s, last_s)
+        if is_brief:
+            return self._listen_briefly(frames, heard, fixes)
         old_s = clock.now_s
-        self._planner.begin(clock.now_s, clock.timer_s, clock.rounds)
         self.alarms.is_deaf = self._planner.is_deaf
         if move := self.life.displacement.move(self.anchors.station.leapt_s):
             self._begin_again(move, "its ranges have jumped as if it was moved, so it seeks its place anew")
@@ -111,9 +115,23 @@ class Stake:
             self.life.hear(heard, bool(fixes))
         return self.life.attend(dated, is_live)
 
+    def _listen_briefly(self, frames: Sequence[Frame], heard: Sequence[Frame], fixes: Sequence[Fix]) -> list[int]:
+        """`heard` are the same frames by the survey's time. What the services leave waits for the next full wake."""
+        self._clock.refill(self._transmitter)
+        if self._planner.has_services:
+            left = {payload for _, payload in self.life.hear_briefly(heard)}
+            frames = [each for each in frames if each.payload in left]
+            self._reporter.listen(self._clock.now_s)
+        self._set_aside = frames, fixes
+        return self.life.keep_appointment(self._planner.peer)
+
     def relay(self, now_s: float, frames: Sequence[Frame], timer_s: float) -> list[bytes]:
         self._clock.refill(self._transmitter, timer_s)
-        return self._transmitter.send(self.life.relay(now_s, frames, timer_s))
+        passed_s, relay = timer_s - self._clock.timer_s, self._relay
+        frames, survey_s = relay.sift(frames, is_wake=False), self._clock.now_s + passed_s
+        self._planner.tell_time(survey_s, timer_s)
+        relay.hear(survey_s, self._clock.now_s)
+        return self._transmitter.send(relay.speak(survey_s) + self.life.relay(now_s, frames, timer_s))
 
     def lend(self, size_bytes: int) -> bool:
         """Between `listen` and `speak`: pays for a frame that its computer sends, if the budget has room."""
@@ -123,15 +141,20 @@ class Stake:
         return self._transmitter.end_wake(self._speak(self._transmitter.end_exchanges(ranges_m)))
 
     def _speak(self, ranges_m: Sequence[float | None]) -> Output:
-        output = self.life.leave_appointment(ranges_m) if self._set_aside else self.life.speak(ranges_m)
-        if self._set_aside:
-            return output._replace(sleep=self._sleep(False))
-        if self.life.read:
-            self._reporter.take_readings(self.life.read)
-            self.life.read = []
-        output = self._reporter.speak(self._clock.now_s, output, self.life.ledger)
-        sleep = self._sleep(bool(output.payloads)) if self._planner.may_sleep else None
-        return output._replace(sleep=sleep) if sleep else output
+        planner, relay, life, now_s = self._planner, self._relay, self.life, self._clock.now_s
+        relay.is_listener = life.neighbours.listens
+        urgent = relay.speak(now_s, len(ranges_m) * self._exchange_bytes)
+        output = life.leave_appointment(ranges_m) if self._set_aside else life.speak(ranges_m)
+        if planner.has_services:
+            if life.read:
+                self._reporter.take_readings(life.read)
+                life.read = []
+            output = self._reporter.speak(now_s, output, life.ledger)
+        relay.demand()
+        planner.tick_on = relay.patterns
+        sleep = self._sleep(bool(output.payloads))
+        relay_on = output.relay_on + (() if sleep else planner.tick_on)
+        return output._replace(payloads=urgent + output.payloads, sleep=sleep, relay_on=relay_on)
 
     def _sleep(self, has_spoken: bool) -> Sleep | None:
         clock, planner, reporter = self._clock, self._planner, self._reporter

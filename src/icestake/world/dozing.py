@@ -21,6 +21,8 @@ def check_sleep(sleep: Sleep) -> None:
     """Raises ValueError if no radio could keep its times."""
     if math.isnan(sleep.wake_s) or not math.isfinite(sleep.rouse_s or 0.0):
         raise ValueError(f"a stake asked to wake at {sleep.wake_s}, or else at {sleep.rouse_s}")
+    if not (math.isfinite(sleep.tick_s or 0.0) and 0 < sleep.period_s < math.inf):
+        raise ValueError(f"a stake asked for ticks at {sleep.tick_s} in each {sleep.period_s}")
     for windows in (sleep.listen or (), sleep.answer or ()):
         if len(windows) > MOST_WINDOWS:
             raise ValueError(f"a stake gave its radio {len(windows)} windows; the limit is {MOST_WINDOWS}")
@@ -46,16 +48,19 @@ def longest_sleep_s(round_s: float) -> float:
     return max(LONGEST_SLEEP_S, round_s)
 
 
-def roused_s(sleep: Sleep, at_s: float, round_s: float) -> float:
-    """When it wakes for something that happened at `at_s`, unless it is due before."""
-    return turn_s(sleep, at_s + NOTICE_ROUNDS * round_s, round_s)
+def roused_s(sleep: Sleep, at_s: float, round_s: float, is_urgent: bool = False) -> float:
+    """When it wakes for something that happened at `at_s`, unless it is due before. What `is_urgent` fits `tick_on`."""
+    first_s = at_s + NOTICE_ROUNDS * round_s
+    return _next_s(sleep.tick_s, first_s, sleep.period_s) if is_urgent else turn_s(sleep, first_s, round_s)
 
 
 def turn_s(sleep: Sleep, first_s: float, round_s: float) -> float:
     """The first instant from this one on at which it may be roused."""
-    if sleep.rouse_s is None:
-        return first_s
-    return sleep.rouse_s + round_s * max(math.ceil((first_s - sleep.rouse_s) / round_s), 0)
+    return _next_s(sleep.rouse_s, first_s, round_s)
+
+
+def _next_s(start_s: float | None, first_s: float, period_s: float) -> float:
+    return first_s if start_s is None else start_s + period_s * max(math.ceil((first_s - start_s) / period_s), 0)
 
 
 def shifted(sleep: Sleep, by_s: float) -> Sleep:
@@ -63,8 +68,8 @@ def shifted(sleep: Sleep, by_s: float) -> Sleep:
     listen, answer = (
         windows and tuple(each._replace(start_s=each.start_s + by_s) for each in windows) for windows in sleep[1:3]
     )
-    rouse_s = None if sleep.rouse_s is None else sleep.rouse_s + by_s
-    return Sleep(sleep.wake_s + by_s, listen, answer, sleep.wake_on, rouse_s)
+    rouse_s, tick_s = (None if each_s is None else each_s + by_s for each_s in (sleep.rouse_s, sleep.tick_s))
+    return sleep._replace(wake_s=sleep.wake_s + by_s, listen=listen, answer=answer, rouse_s=rouse_s, tick_s=tick_s)
 
 
 def open_spans(windows: Iterable[Window] | None, from_s: float, until_s: float) -> list[Span]:

@@ -157,12 +157,12 @@ class Emulator:
     def wake(self, step: int) -> Wakes:
         conditions, wakeups, start_s = self._conditions, self._wakeups, schedule.step_start_s(step, self._round_s)
         self._follow_switches(schedule.step_start_s(step + 1, self._round_s))
-        if (heeds := wakeups.patterns.are_set | self._relay_on.are_set).any():
+        if (heeds := wakeups.patterns.are_set | wakeups.tick_patterns.are_set | self._relay_on.are_set).any():
             self._to_relay = calls = self._inbox.calls(start_s, heeds, self._fit)
-            if len(calls.listener):
-                calls = calls.take(wakeups.patterns.fit(calls.listener, calls.payload))
-                for stake, arrival_s in zip(calls.listener.tolist(), calls.arrival_s.tolist(), strict=True):
-                    wakeups.rouse(stake, arrival_s)
+            for patterns in (wakeups.patterns, wakeups.tick_patterns) if len(calls.listener) else ():
+                fits = patterns.fit(calls.listener, calls.payload)
+                for stake, arrival_s in zip(calls.listener[fits].tolist(), calls.arrival_s[fits].tolist(), strict=True):
+                    wakeups.rouse(stake, arrival_s, patterns is wakeups.tick_patterns)
         stakes, t_s, last_s = wakeups.take(step)
         self._relay_on.are_set[stakes] = False
         if not len(stakes):
@@ -392,7 +392,8 @@ class Emulator:
             self.batteries = Batteries(self._power, self._byte_s, self._known, own, planted_s, windows)
 
     def _fit(self, stakes: np.ndarray, payloads: np.ndarray) -> np.ndarray:
-        return self._wakeups.patterns.fit(stakes, payloads) | self._relay_on.fit(stakes, payloads)
+        tables = self._wakeups.patterns, self._wakeups.tick_patterns, self._relay_on
+        return np.any([each.fit(stakes, payloads) for each in tables], axis=0)
 
     def _follow_switches(self, until_s: float) -> None:
         while self._switches and self._switches[0].t_s < until_s:

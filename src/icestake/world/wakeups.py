@@ -23,7 +23,7 @@ class Wakeups:
         self.slots = schedule.slots(keys).astype(np.int8)
         self._members = [own[self.slots[own] == slot] for slot in range(SLOTS)]
         self.was_asked = np.zeros(len(keys), bool)  # whether its last wake was at an instant of its own
-        self.patterns = Patterns(len(keys))
+        self.patterns, self.tick_patterns = Patterns(len(keys)), Patterns(len(keys))
         self._asked_s = np.full(len(keys), np.inf)
         self._due_s = np.full(len(keys), np.inf)  # as it asked, before anything roused it
         self._last_s = np.full(len(keys), np.nan)  # unless that was in its slot, and it gave no `Sleep`
@@ -47,12 +47,14 @@ class Wakeups:
         found = np.append(stakes, timed), np.append(t_s, asked_s), np.append(last_s, self._last_s[timed])
         self._last_s[stakes], self._last_s[timed], self._asked_s[timed] = np.nan, asked_s, np.inf
         self.was_asked[stakes], self.was_asked[timed], self.patterns.are_set[timed] = False, True, False
+        self.tick_patterns.are_set[timed] = False
         return found
 
     def ask(self, stake: int, t_s: float, timer_s: float, sleep: Sleep) -> float:
         """Takes what a stake said at a wake. Returns the true time by which it will wake again."""
         self._sleeps[stake], self._last_s[stake] = (t_s, timer_s, sleep), t_s
         self.patterns.set(stake, sleep.wake_on)
+        self.tick_patterns.set(stake, sleep.tick_on)
         latest_s = t_s + dozing.longest_sleep_s(self._round_s) - _ROUNDING_S
         due_s = min(self._true_s(stake, dozing.due_s(sleep, timer_s, self._round_s), t_s), latest_s)
         self._asked_s[stake] = self._due_s[stake] = due_s
@@ -63,11 +65,11 @@ class Wakeups:
         slot_s = self._round_s / SLOTS
         self.ask(stake, booted_s - slot_s, -slot_s, Sleep(slot_s * uniform(self._keys[[stake]], Of.WAKE).item()))
 
-    def rouse(self, stake: int, at_s: float) -> None:
+    def rouse(self, stake: int, at_s: float, is_urgent: bool = False) -> None:
         if self._asked_s[stake] < math.inf:
             t_s, timer_s, sleep = self._sleeps[stake]
             at_s = max(at_s, t_s)
-            roused_s = dozing.roused_s(sleep, timer_s + (at_s - t_s) * self._rates[stake], self._round_s)
+            roused_s = dozing.roused_s(sleep, timer_s + (at_s - t_s) * self._rates[stake], self._round_s, is_urgent)
             self._asked_s[stake] = min(self._asked_s[stake], self._true_s(stake, roused_s, at_s))
 
     def miss(self, stakes: np.ndarray, t_s: np.ndarray) -> None:
@@ -81,6 +83,7 @@ class Wakeups:
         self._due_s[stake] = np.inf
         if self._asked_s[stake] < math.inf:
             self._asked_s[stake], self._last_s[stake], self.patterns.are_set[stake] = np.inf, np.nan, False
+            self.tick_patterns.are_set[stake] = False
 
     def _true_s(self, stake: int, by_timer_s: float, cause_s: float) -> float:
         t_s, timer_s, _ = self._sleeps[stake]

@@ -2,11 +2,13 @@
 
 from typing import NamedTuple
 
-from icestake.stake.flood.flood import ENOUGH_COPIES, Flood, Topic
+from icestake.stake.flood.flood import ENOUGH_COPIES, ENOUGH_FOR_REPEATS, Flood, Topic
 from icestake.stake.radio import wire
 from icestake.stake.radio.outbox import Outbox
 
 TOPIC = Topic(wire.DISPUTE, life_rounds=20, sendings=2, most_held=3, is_urgent=True)
+RELAYED = Topic(wire.DISPUTE, life_rounds=20, sendings=0, repeats=3)
+TICK_S = 10.0
 
 
 class Note(NamedTuple):
@@ -27,6 +29,10 @@ def said(flood, outbox, rounds=1):
         notes += [Note(*body[at : at + 3]) for at in range(0, len(body), 3)]
         outbox.round += 1
     return notes
+
+
+def relayed(flood, mesh_s=0.0, room_bytes=100, is_listener=False):
+    return flood.to_relay(room_bytes, room_bytes, mesh_s, TICK_S, is_listener)
 
 
 def test_only_a_newer_version_or_more_hops_replace_an_item():
@@ -55,7 +61,7 @@ def test_an_item_is_passed_on_only_while_it_is_in_scope():
     scope = set()
     flood = Flood(TOPIC, outbox := Outbox(), lambda note: note.key in scope)
     flood.take(Note(1))
-    assert not said(flood, outbox, 3) and not flood.to_relay(100)
+    assert not said(flood, outbox, 3) and not relayed(flood)
     scope.add(1)
     assert said(flood, outbox) == [Note(1)]
     scope.clear()
@@ -72,14 +78,39 @@ def test_a_full_table_drops_the_oldest_that_is_out_of_scope():
 def test_news_is_relayed_once_and_a_renewal_never():
     flood = Flood(TOPIC, outbox := Outbox())
     flood.take(Note(1))
-    assert flood.to_relay(100) == Note(1).pack() and not flood.to_relay(100)
+    assert relayed(flood) == Note(1).pack() and not relayed(flood)
     said(flood, outbox)
     flood.take(Note(1, 1), is_news=False)
-    assert not flood.to_relay(100) and said(flood, outbox) == [Note(1, 1)]
+    assert not relayed(flood) and said(flood, outbox) == [Note(1, 1)]
 
 
 def test_many_copies_suppress_the_relay_but_not_the_next_wakes_word():
     flood = Flood(TOPIC, outbox := Outbox())
     for _ in range(ENOUGH_COPIES):
         flood.take(Note(1))
-    assert not flood.to_relay(100) and said(flood, outbox) == [Note(1)]
+    assert not relayed(flood) and said(flood, outbox) == [Note(1)]
+
+
+def test_repeats_come_at_doubling_gaps_until_enough_copies_are_heard():
+    flood = Flood(RELAYED, None)
+    flood.take(Note(1))
+    assert [tick for tick in range(30) if relayed(flood, tick * TICK_S)] == [0, 2, 6, 14]
+    flood.take(Note(2))
+    assert relayed(flood) == Note(2).pack()
+    for _ in range(ENOUGH_FOR_REPEATS):
+        flood.take(Note(2))
+    assert not relayed(flood, 100 * TICK_S)
+
+
+def test_a_crowds_listener_relays_only_its_own_items():
+    flood = Flood(RELAYED, None)
+    flood.take(Note(1))
+    flood.take(Note(2), is_own=True)
+    assert relayed(flood, is_listener=True) == Note(2).pack()
+
+
+def test_an_item_that_finds_no_room_waits_for_a_later_tick():
+    flood = Flood(RELAYED, None)
+    flood.take(Note(1))
+    flood.take(Note(2))
+    assert relayed(flood, room_bytes=3) == Note(1).pack() and relayed(flood, TICK_S) == Note(2).pack()

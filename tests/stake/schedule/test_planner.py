@@ -16,6 +16,7 @@ ODD = Pattern(0, b"\1", b"\1")
 def planner():
     config = StakeConfig("a", 0.0, BOX, 60.0, DataSheet())
     planner = Planner(config, model_of(config.sheet, BOX, 60.0), Agenda(), NOW_S)
+    planner.begin(NOW_S, TIMER_S, 1)
     planner.effort = Effort.NONE
     planner.agenda.post("beat", Demand(Action.WAKE, Priority.SURVEY, deadline_s=NOW_S + 590))
     return planner

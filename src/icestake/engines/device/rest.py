@@ -68,9 +68,10 @@ class Rest:
         if self._sleep:
             self._due_s = dozing.due_s(self._sleep, woke_s, self._round_s)
 
-    def rouse(self, at_s: float) -> None:
+    def rouse(self, at_s: float, is_urgent: bool = False) -> None:
         if self._sleep:
-            self._due_s = min(self._due_s, dozing.roused_s(self._sleep, max(at_s, self._woke_s), self._round_s))
+            roused_s = dozing.roused_s(self._sleep, max(at_s, self._woke_s), self._round_s, is_urgent)
+            self._due_s = min(self._due_s, roused_s)
 
     def stay_up(self) -> None:
         self._up_until_s = self._clock.timer_s() + VISIT_S
@@ -84,6 +85,8 @@ class Rest:
             now_s = clock.timer_s()
             if calls := radio.calls(sleep.wake_on):
                 self.rouse(max(calls[0].t_s, now_s - notice_s - _LATE_TURN_S))
+            if urgent := radio.calls(sleep.tick_on):
+                self.rouse(max(urgent[0].t_s, now_s - notice_s), is_urgent=True)
             up_s = self._due_s - self._lead_s
             if radio.is_holding and (radio.has_called or now_s >= up_s):
                 self._fetch_frames()
@@ -93,7 +96,8 @@ class Rest:
                 self._doze(up_s)
             elif self._has_battery and up_s - now_s > LEAST_SLEEP_S and radio.port.is_open:
                 early = sleep._replace(wake_s=self._due_s)
-                radio.hold(Hold(dozing.shifted(early, -self._lead_s), self._round_s, self._relay_on))
+                at_once = self._relay_on + (() if urgent else sleep.tick_on)  # a radio knows turns, but no ticks
+                radio.hold(Hold(dozing.shifted(early, -self._lead_s), self._round_s, at_once))
             else:
                 if now_s >= radio.greeted_s + self._round_s:
                     radio.greet()
@@ -150,7 +154,7 @@ class Rest:
         if now_s < self._up_until_s:
             return self._poll(min(until_s, self._up_until_s) - now_s)
         assert self._sleep
-        calls = self._radio.calls(patterns := self._sleep.wake_on + self._relay_on)
+        calls = self._radio.calls(patterns := self._sleep.wake_on + self._sleep.tick_on + self._relay_on)
         seconds, problem = (until_s - now_s) / clock.speedup, None
         try:
             command = [*self._hook, f"{seconds:.3f}"]

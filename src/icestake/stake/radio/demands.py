@@ -8,7 +8,10 @@ import math
 from enum import IntEnum
 from typing import NamedTuple
 
-from icestake.stake.ports import Pattern
+from icestake.stake.ports import Pattern, Window
+from icestake.stake.radio.ticks import Ticks
+
+PUNCTUAL_S = 0.25  # the mesh's time may be set by so much between the plan of a wake and the wake
 
 
 class Action(IntEnum):
@@ -46,12 +49,34 @@ class Demand(NamedTuple):
     size_bytes: int = 0  # that lower priorities must leave in the bucket
 
 
+class Meeting(NamedTuple):
+    """What a service has agreed with its neighbours, by the mesh's time. The survey may sleep through its wake."""
+
+    at_s: float = math.inf  # the stake wakes at this very instant, unless it has woken just before
+    listen: tuple[Window, ...] = ()  # on a battery, its radio also listens in these ...
+    answer: tuple[Window, ...] = ()  # ... and answers ranging in these
+    peer: int = -1  # an address to range in that wake
+
+
 class Agenda:
-    """The demands that stand, by name."""
+    """The demands and meetings that stand, by name."""
 
     def __init__(self) -> None:
         self.demands: dict[str, Demand] = {}
         self.sizes = [0 for _ in Priority]  # their sums
+        self.meetings: dict[str, Meeting] = {}
+        self.mesh_s = 0.0  # the time of this wake. It is the survey's, unless stakes take turns or have windows
+        self.ticks: Ticks | None = None  # None: the neighbours listen throughout
+
+    def meet(self, name: str, meeting: Meeting | None) -> None:
+        """It takes the place of the last of that name. Its windows stand until then, and its wake until it is due."""
+        if meeting:
+            self.meetings[name] = meeting
+        else:
+            self.meetings.pop(name, None)
+
+    def is_due(self, name: str) -> bool:
+        return name in self.meetings and self.meetings[name].at_s <= self.mesh_s + PUNCTUAL_S
 
     def post(self, name: str, demand: Demand | None) -> None:
         """It takes the place of the last of that name. None withdraws that."""

@@ -73,12 +73,6 @@ def rousing(own_address: int, has_fragments: bool) -> tuple[Pattern, ...]:
     return pattern(_VERSION_BITS, _WHOLE, _SERIAL_AT, bytes((_CALM,)), b"\0"), *calls, *fragments
 
 
-def beginning_with(kind: int) -> Pattern:
-    """Fits a whole message whose first section is of this kind."""
-    mask, form = (bytes((each,)).ljust(BODY_AT, b"\0") for each in (_VERSION_BITS | 1, _WHOLE))
-    return Pattern(0, mask + b"\xff", form + bytes((kind,)))
-
-
 ANY_FRAME = (Pattern(0, bytes((_VERSION_BITS,)), bytes((_WHOLE,))),)
 
 

@@ -74,6 +74,7 @@ class Timetable:
         self._turns = [max(turns_in_part(model, self._guard_s, is_rush), 1) for is_rush in (False, True)]
         self._rivals: dict[int, int] = {}  # by tag: the round in which each was heard
         self._windows = Windows(model, power, own_address, self._guard_s) if power and has_windows(model) else None
+        self.ticks = self._windows.ticks if self._windows else None
         self._longest_s = max(LONGEST_SLEEP_S, model.round_s)
         self.most_rounds = int(self._longest_s / model.round_s)  # for `sleep`
         self._search = Search(model.round_s)
@@ -89,7 +90,7 @@ class Timetable:
         self._answers_until_s = FIRST_ROUNDS * model.round_s  # and this one
         self._tellings = 0  # that are left
         self._visits, self._visited_s = 0, 0.0  # wakes that are left in the window of another time, and its lead
-        self._is_visit, self._planned_s = False, math.inf
+        self._is_visit, self.planned_s, self._planned_rounds = False, math.inf, 0
         self._appointment_s, self.appointed = math.inf, -1  # by the timer, and with whom
 
     @property
@@ -108,13 +109,10 @@ class Timetable:
             return math.inf
         return self._windows.open_until_s - self._began_s + self._survey_s
 
-    @property
-    def least_rounds(self) -> int:
-        """For `sleep`, since an appointment may have come some rounds into the last one."""
-        owes_pulse = self.is_leased and self._planned_s < self._began_s + 1.5 * self._round_s
-        if not self._windows or owes_pulse or self._timer_s == self._began_s:
-            return 1
-        return max(math.ceil((self._timer_s - self._began_s) / self._round_s), 1)
+    def is_heard(self, timer_s: float) -> bool:
+        """Whether the neighbours would hear a frame that it began then."""
+        windows, phase_s = self._windows, (timer_s + self.time.offset_s) % self._round_s
+        return not windows or self._is_busy or windows.start_s(0.0) <= phase_s <= windows.start_s(1.0)
 
     def is_appointment(self, timer_s: float) -> bool:
         """Whether a wake at this time is only for ranging: no neighbour need be listening."""
@@ -123,7 +121,7 @@ class Timetable:
     def begin(self, timer_s: float, rounds: int) -> None:
         self._timer_s, self._round = timer_s, self._round + rounds
         if rounds:
-            self._began_s = timer_s
+            self._began_s, self._planned_rounds = timer_s, 0
         if self._windows:
             self._windows.count(timer_s)
 
@@ -188,17 +186,19 @@ class Timetable:
         phase = self.time.phase(self._timer_s + sent_bytes * self._byte_s)
         return wire.section(wire.TIMETABLE, TIME.pack(phase, self.time.founding, self._flags))
 
-    def sleep(self, rounds: int, has_spoken: bool, around: Surroundings) -> Sleep:
-        """Until about so many rounds after the last wake that was no appointment, or an appointment before that."""
+    def sleep(self, rounds: int, has_spoken: bool, around: Surroundings, meeting_s: float = math.inf) -> Sleep:
+        """Until about so many rounds after the last full wake, or an appointment before that and before the meeting."""
         self._spoken += has_spoken
         if self.is_leased and has_spoken and self._tellings and self._is_in_window:  # the lease itself opens radios
             self._tellings -= 1
         timer_s, offset_s, round_s = self._timer_s, self.time.offset_s, self._round_s
         from_s = self._began_s + offset_s + (rounds - 0.5) * round_s
-        wake_s = from_s + (self._next_phase_s(from_s, around) - from_s) % round_s - offset_s
-        if wake_s < timer_s + NOTICE_ROUNDS * round_s:  # the one that it had planned left room for the appointment
-            wake_s = min(wake_s + round_s, self._planned_s)
-        self._planned_s = wake_s
+        if rounds != self._planned_rounds:
+            wake_s = from_s + (self._next_phase_s(from_s, around) - from_s) % round_s - offset_s
+            if wake_s < timer_s + NOTICE_ROUNDS * round_s:  # the one that it had planned left room for this one
+                wake_s = min(wake_s + round_s, self.planned_s)
+            self.planned_s, self._planned_rounds = wake_s, rounds
+        wake_s = self.planned_s
         rouse_s = wake_s - (rounds - 1) * round_s
         if not (windows := self._windows):
             self._appointment_s = math.inf
@@ -211,7 +211,7 @@ class Timetable:
         missed = around.sought().union(around.neighbours.peers if self.is_alone else ())
         share = self._search.share(timer_s, missed, self.is_alone or not around.is_placed)
         listen = windows.listening(timer_s, offset_s, share)
-        self._appoint(windows, wake_s, around)
+        self._appoint(windows, min(wake_s, meeting_s), around)
         return Sleep(self._first_wake_s(wake_s), listen, answer, (), rouse_s)
 
     def _first_wake_s(self, wake_s: float) -> float:

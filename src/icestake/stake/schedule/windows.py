@@ -10,6 +10,7 @@ import math
 
 from icestake.stake.model import Model
 from icestake.stake.ports import NOTICE_ROUNDS, PowerSheet, Window
+from icestake.stake.radio.ticks import Ticks
 from icestake.stake.schedule.mesh_time import CYCLE_ROUNDS
 from icestake.stake.schedule.ration import SEASON_S
 from icestake.stake.schedule.search import SWEEP_SHARE
@@ -39,6 +40,7 @@ class Windows:
         byte_s = 8 / model.sheet.radio.bandwidth_bps
         self._exchange_s = model.sheet.ranging.exchange_bytes * byte_s
         self.turns = min(max(int((self.common_s - self._frame_s) / (CALM_BYTES * byte_s + guard_s / 3)), 2), MOST_TURNS)
+        self.ticks = Ticks(model, guard_s)
         self.open_until_s = -math.inf  # by the timer
         self.is_open = True  # it has listened throughout, since the last wake
         battery_mj = 3.6e6 * power.battery_wh
@@ -89,7 +91,8 @@ class Windows:
         sweep_s = max(SWEEP_FRAMES * self._frame_s, share * round_s)
         period_s = round(sweep_s / share / round_s) * round_s + sweep_s - self._frame_s
         start_s = -offset_s % round_s - round_s
-        return Window(start_s, self.common_s, round_s), Window(-(self._own % period_s), sweep_s, period_s)
+        search = Window(-(self._own % period_s), sweep_s, period_s)
+        return Window(start_s, self.common_s, round_s), self.ticks.window._replace(start_s=start_s), search
 
     def answering(self, offset_s: float, is_alone: bool, has_pulsed: bool) -> tuple[Window, ...]:
         open_s, lead_s = 2 * self._guard_s + self._exchange_s, self._guard_s + offset_s
