@@ -12,7 +12,7 @@ from tests.stake.net import ROUND_S
 from tests.stake.schedule.watched import PLACES, Watched
 
 TOPIC = Topic(0x30, life_rounds=30, sendings=0, repeats=2, is_serial=True)
-NEWS_S, EVERY_S, ROUNDS = 100 * ROUND_S + 25.3, 217.0, 115
+NEWS_S, EVERY_S, ROUNDS = 100 * ROUND_S + 25.3, 217.0, 116
 
 
 class Note(NamedTuple):
