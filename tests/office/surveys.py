@@ -6,6 +6,8 @@ from click.testing import CliRunner
 
 from icestake.cli import main
 from icestake.engines.firmware import Stake
+from icestake.stake.ports import address
+from icestake.stake.uplink import parcels, record
 from tests.world import support
 
 X, Y, SPACING_M = 425e3, 5150e3, 44
@@ -36,6 +38,12 @@ def losing(is_lost):
             return output._replace(parcels=[each for each in output.parcels if not is_lost(self.now_s, each)])
 
     return Lossy
+
+
+def readings_in(parcel, stakes):
+    if parcel[0] == parcels.RECORD:
+        return record.resolve(parcel, record.by_tag([address(f"s{row}") for row in range(stakes)]))
+    return parcels.unpack_readings(parcel) if parcel[0] == parcels.READINGS else []
 
 
 def rows_of(run, table):

@@ -8,7 +8,7 @@ from icestake.office.spool import Arrival
 from icestake.stake.ledger.disk import Changes, Entry
 from icestake.stake.ports import DAY_S, Reading, address
 from icestake.stake.uplink.audits import Audits
-from icestake.stake.uplink.parcels import code_of, pack_readings
+from icestake.stake.uplink.parcels import code_of, pack_audit, pack_readings, shortfall_of
 from icestake.storage.memory import MemoryDisk
 from tests.office.desk import A, B, parcel, values
 
@@ -22,14 +22,18 @@ def audits_of(readings):
 
 
 def repeated(desk, audits, absent=()):
-    """The readings that the stake sends again in a day."""
+    """The readings that the stake sends again after one record."""
     spool, sent = desk.gateway("uplink", 0, NOW_S), []
-    while asked := audits.due(NOW_S, absent):
-        spool.append(NOW_S, [Arrival(NOW_S, each) for each in asked])
+    asked = [*audits.of_absent(NOW_S, absent), *filter(None, [audits.of_own(NOW_S)])]
+    while asked:
+        spool.append(NOW_S, [Arrival(NOW_S, pack_audit(each)) for each in asked])
         assert desk.take("uplink").exit_code == 0
-        if any([audits.take_receipt(code) for code in spool.new_receipts()]):
-            spool.append(NOW_S, [Arrival(NOW_S, each) for each in pack_readings(list(audits.lacking), 200)])
-            sent, audits.lacking = [*sent, *audits.lacking], set()
+        receipts = spool.new_receipts()
+        short = [each for each in asked if shortfall_of(code_of(pack_audit(each))) in receipts]
+        assert all(code_of(pack_audit(each)) in receipts for each in asked if each not in short)
+        asked = [part for each in short for part in audits.take_shortfall(each)]
+        spool.append(NOW_S, [Arrival(NOW_S, each) for each in pack_readings(list(audits.lacking), 200)])
+        sent, audits.lacking = [*sent, *audits.lacking], set()
     assert desk.take("uplink").exit_code == 0
     return sorted(sent)
 
@@ -61,17 +65,18 @@ def test_a_new_office_gets_them_all(desk):
 def test_an_office_that_lacks_only_what_no_parcel_holds_asks_for_nothing(desk):
     desk.gateway("uplink", 0, NOW_S - 3600, parcel(DAILY))
     audits = audits_of([*DAILY, Reading(A, B, 19 * DAY_S, 40.0, "é" * 64)])
-    assert repeated(desk, audits) == audits.due(NOW_S + DAY_S / 8) == [] != audits.due(NOW_S + DAY_S / 4)
+    assert repeated(desk, audits) == [] and audits.of_own(NOW_S + DAY_S / 4)
 
 
 def test_a_stake_that_restarts_with_a_week_sent_again_goes_on_with_the_rest_and_then_stops_asking(desk):
     first = audits_of(DAILY)
-    while not first.lacking:
-        assert all([first.take_receipt(code_of(each)) for each in first.due(NOW_S)] or [False])
+    asked = [first.of_own(NOW_S)]
+    while asked:
+        asked = [part for each in asked for part in first.take_shortfall(each)]
     desk.gateway("uplink", 0, NOW_S, parcel(sorted(first.lacking)[10:]))
     restarted = Audits(A, first._disk, 120)
     assert repeated(desk, restarted) and desk.held() == values(DAILY)
-    assert [len(restarted.due(NOW_S + day * DAY_S)) for day in range(1, 6)] == [1] * 5
+    assert repeated(desk, restarted) == []
 
 
 @pytest.mark.parametrize(("b", "absent"), [(A, [B]), (address("s2"), [])], ids=["its peer", "a keeper"])
@@ -85,5 +90,5 @@ def test_an_office_gets_a_dead_stakes_lost_readings_from_whoever_holds_them(desk
 
 def test_a_reading_that_never_gets_its_receipt_does_not_end_the_counts():
     audits = audits_of(DAILY[:2])
-    assert audits.take_receipt(code_of(*audits.due(NOW_S)))
-    assert not audits.due(NOW_S + DAY_S) and audits.due(NOW_S + 2 * DAY_S)
+    assert not audits.take_shortfall(audits.of_own(NOW_S)) and audits.lacking
+    assert [bool(audits.of_own(NOW_S + days * DAY_S)) for days in range(3)] == [False, False, True]

@@ -20,12 +20,11 @@ from icestake.record.reader import Record
 from icestake.stake.ledger.disk import reading_id
 from icestake.stake.ports import address
 from icestake.stake.uplink.frames import MARK
-from icestake.stake.uplink.parcels import READINGS, unpack_readings
 from icestake.stake.uplink.renewals import FRESH_S, TICK_S
 from icestake.storage.salvage import entries_in
 from icestake.world.run_folder import load_run_scenario
 from icestake.world.scenario import load_scenario
-from tests.office.surveys import X, Y, gap, grid, icestake, losing, route, rows_of
+from tests.office.surveys import X, Y, gap, grid, icestake, losing, readings_in, route, rows_of
 
 HOUR_S = 3600
 GPS = 0, 5, 11, 36, 42, 47
@@ -172,7 +171,7 @@ def test_ground_whose_readings_do_not_arrive_is_first_said_to_have_none_and_then
     east = {address(f"s{row}") for row in range(48) if row % 12 > 5}
 
     def is_lost(_, parcel):
-        return parcel[0] == READINGS and any(east & {each.a, each.b} for each in unpack_readings(parcel))
+        return any(east & {each.a, each.b} for each in readings_in(parcel, 48))
 
     path = grid(tmp_path, 12, 4, GPS, [12], duration_s=54 * HOUR_S, round_s=600, terrain={"max_speed_m_per_day": 1})
     run_sim(load_scenario(path), tmp_path / "run", 1, make_stake=losing(is_lost))

@@ -14,7 +14,7 @@ from icestake.storage.collected import OFFICE
 from icestake.world.run_folder import RUN_FILE
 from icestake.world.scenario import Scenario
 
-IMPORT_ROUNDS = 30
+IMPORT_ROUNDS, IMPORT_S = 30, 1800.0  # between imports: whichever is shorter
 
 
 class Backhaul:
@@ -25,7 +25,7 @@ class Backhaul:
 
     def __init__(self, scenario: Scenario, run: Path, ids: Mapping[int, str], most_unwritten: int = 0) -> None:
         self._intake, self._most_unwritten = Intake(ids), most_unwritten
-        self._office, self._ids, self._every_s = run / OFFICE, ids, IMPORT_ROUNDS * scenario.round_s
+        self._office, self._ids, self._every_s = run / OFFICE, ids, min(IMPORT_ROUNDS * scenario.round_s, IMPORT_S)
         self._waiting: dict[Label, list[Arrival]] = {}
         self._written: set[Count] = set()  # of the readings in the folder, as of the last flush
         self._answers_audits = not most_unwritten
@@ -69,7 +69,7 @@ class Backhaul:
         for label, arrivals in self._waiting.items():
             receipts[label.stake] = intake.add_parcels(label, arrivals)
             if intake.audits and self._look_for_losses():
-                receipts[label.stake] += intake.answer_audits(self._office)
+                receipts[label.stake] = intake.answer_audits(self._office, receipts[label.stake])
             intake.audits.clear()
         return receipts
 

@@ -27,7 +27,7 @@ from icestake.office.tapes import is_tape_table, read_tapes
 from icestake.record.office_parts import Count, as_text, flaws_of, parsed, read_counts, shortfalls
 from icestake.stake.ledger.disk import reading_id, stem_of
 from icestake.stake.ports import Reading
-from icestake.stake.uplink.parcels import READINGS
+from icestake.stake.uplink.parcels import READINGS, RECORD
 from icestake.world.run_folder import load_run_scenario, read_run
 from icestake.world.scenario import Scenario
 
@@ -123,8 +123,8 @@ class _Import:
             )
         if intake.strangers:
             raise UserError(
-                f"{path} names {len(intake.strangers):,} stakes that {self._scenario.name} lacks, such as the one with "
-                f"the address {min(intake.strangers):012x}; add them, and import it again"
+                f"{path} names {len(intake.strangers):,} stakes that {self._scenario.name} lacks, such as the one "
+                f"whose address ends in {min(intake.strangers):05x}; add them, and import it again"
             )
 
     def commit(self) -> None:
@@ -203,11 +203,12 @@ class _Import:
             return
         self._admit(path, label.survey)
         if spool.MISDATED in path.suffixes:  # the times in it are wrong, but a reading is the same on every disk
-            arrivals = [each._replace(received_s=None) for each in arrivals if each.parcel[:1] == bytes((READINGS,))]
+            kinds = bytes((READINGS,)), bytes((RECORD,))
+            arrivals = [each._replace(received_s=None) for each in arrivals if each.parcel[:1] in kinds]
         start = self._scenario.start
         latest_s = (time.time() - start.timestamp() + spool.MOST_AHEAD_S) * label.speedup if start else math.inf
         codes, self._is_real = self.intake.add_parcels(label, arrivals, latest_s), True
-        codes += self.intake.answer_audits(self._out)
+        codes = self.intake.answer_audits(self._out, codes)
         text = b""
         try:
             if any(each.received_s is not None for each in arrivals):

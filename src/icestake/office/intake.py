@@ -14,7 +14,7 @@ from icestake.office.audits import unmet
 from icestake.office.spool import Arrival, Label
 from icestake.record.tables import SCHEMAS
 from icestake.stake.ports import Reading, address
-from icestake.stake.uplink import parcels, renewals
+from icestake.stake.uplink import parcels, record, renewals
 from icestake.storage.holdings import HELD, held_table
 from icestake.storage.reading_ids import stems
 
@@ -37,6 +37,7 @@ TABLES = {
         [("t_s", pa.float64()), ("stake", pa.string()), ("x", pa.float64()), ("y", pa.float64()), _RECEIVED]
     ),
     "uncollected": SCHEMAS["uncollected"].append(_RECEIVED),
+    "batteries": pa.schema([("t_s", pa.float64()), ("stake", pa.string()), ("charge", pa.float64()), _RECEIVED]),
     "estimates": pa.schema([*_REPORTED, ("complete", pa.bool_()), _SERIAL, _GATEWAY, _RECEIVED]),
     "renewals": pa.schema([("t_s", pa.float64()), ("entry", pa.int64()), _GATEWAY, _RECEIVED]),
 }
@@ -52,7 +53,7 @@ class Intake:
         self.readings: list[Reading] = []
         self._readings_s: list[float | None] = []
         self._is_checked: list[bool] = []
-        self.audits: list[parcels.Audit] = []
+        self.audits: dict[bytes, parcels.Audit] = {}  # by their parcels' codes
         self.strangers: set[int] = set()  # stakes that the scenario lacks. Nothing that names one is taken
         self.unreadable = 0  # parcels
 
@@ -72,11 +73,11 @@ class Intake:
                 self.unreadable += 1
         return receipts
 
-    def answer_audits(self, office: Path) -> list[bytes]:
-        """Of those that were added since the last call: the receipts that ask for readings again."""
-        audits, self.audits = self.audits, []
-        short = unmet(audits, office, self.readings, self._ids) if audits else []
-        return [parcels.code_of(parcels.pack_audit(each)) for each in short]
+    def answer_audits(self, office: Path, receipts: Iterable[bytes]) -> list[bytes]:
+        """The same receipts, of which those for audits that the office does not meet now ask for readings again."""
+        audits, self.audits = self.audits, {}
+        short = set(unmet(list(audits.values()), office, self.readings, self._ids) if audits else ())
+        return [parcels.shortfall_of(code) if audits.get(code) in short else code for code in receipts]
 
     def add_readings(self, readings: list[Reading], received_s: float | None = None, is_checked: bool = True) -> bool:
         """Whether all were taken. Unless a checksum vouches for their ranges, their ids go without them."""
@@ -104,6 +105,10 @@ class Intake:
             addresses[each % (1 << renewals.DEBUT_NAME_BITS)].append(each)
         return addresses
 
+    @cached_property
+    def _by_tag(self) -> dict[int, list[int]]:
+        return record.by_tag(list(self._ids))
+
     def _knows(self, *addresses: int) -> bool:
         strangers = [each for each in addresses if each not in self._ids]
         self.strangers.update(strangers)
@@ -120,8 +125,9 @@ class Intake:
             return self.add_readings(parcels.unpack_readings(parcel), received_s)
         if parcel[0] == parcels.AUDIT:
             audit = parcels.unpack_audit(parcel)
-            self.audits += [audit] if self._knows(audit.origin, *audit.link) else []
-            return False
+            return self._add_audit(parcel, audit)
+        if parcel[0] == parcels.RECORD:
+            return self._add_record(parcel, received_s, latest_s)
         if parcel[0] == parcels.RENEWALS:
             t_s, entry = renewals.unpack(parcel)
             row = {"t_s": t_s, "entry": entry, "gateway": label.stake, "received_s": received_s}
@@ -165,6 +171,27 @@ class Intake:
             if serial and len(known) == len(items) and (raised or parcel[0] == parcels.ITEMS)
         ]
         return len(known) == len(items)
+
+    def _add_audit(self, parcel: bytes, audit: parcels.Audit) -> bool:
+        if is_known := self._knows(audit.origin, *audit.link):
+            self.audits[parcels.code_of(parcel)] = audit
+        return is_known
+
+    def _add_record(self, parcel: bytes, received_s: float | None, latest_s: float) -> bool:
+        """Its readings are the same on every disk, so they are taken even if a wrong clock dated the rest."""
+        told = record.unpack(parcel)
+        if not self._knows(told.origin):
+            return False
+        if received_s is not None and not self._is_misdated(parcel, told.t_s, received_s, latest_s):
+            common = {"t_s": told.t_s, "stake": self._ids[told.origin], "received_s": received_s}
+            self._rows["uncollected"] += [] if told.fill is None else [common | {"share": told.fill}]
+            self._rows["batteries"] += [] if told.charge is None else [common | {"charge": told.charge}]
+        try:
+            self.add_readings(record.resolve(parcel, self._by_tag), received_s)
+        except record.UnknownStakeError as error:
+            self.strangers.add(error.args[0])
+            return False
+        return self._add_audit(parcel, told.audit) if told.audit else True
 
     def _add_report(self, report: parcels.Report, common: dict[str, Any], gateway: str | None) -> None:
         rows = self._rows

@@ -15,7 +15,7 @@ from icestake.record.reader import Record
 from icestake.record.run import Run
 from icestake.stake.ports import DAY_S
 from icestake.stake.uplink.renewals import TRIP_ROUNDS, lease_s, name_of
-from icestake.stake.uplink.reporter import SHIP_S
+from icestake.stake.uplink.shipping import SHIP_S
 from icestake.storage.reading_ids import is_measured
 
 _COLUMNS = ["t_s", "stake", "complete", "serial", "gateway", "received_s"]

@@ -104,6 +104,30 @@ def unpack(bits: Bits, ends: tuple[int, int]) -> list[Reading]:
     return readings
 
 
+def pack_links(readings: Iterable[Reading], now_s: int, tag_bits: int) -> Iterator[str]:
+    """The same for one stake's measured readings, link by link. Other ends go by the last bits of their addresses."""
+    context, peer = _Context.daily(), None
+    for reading in readings:
+        is_first, peer = reading.b != peer, reading.b
+        bits = "1" + fixed(peer % (1 << tag_bits), tag_bits) if is_first else "0"
+        context.turn(is_first, now_s)
+        yield bits + context.write(reading, False)
+
+
+def unpack_links(bits: Bits, own: int, now_s: int, tag_bits: int) -> list[Reading]:
+    """Each has a tag in place of its other end. Raises ValueError unless the bits hold sound readings."""
+    context, readings = _Context.daily(), list[Reading]()
+    while not bits.spent:
+        if not ((is_first := bool(bits.fixed(1))) or readings):
+            raise ValueError("a reading has no link")
+        tag = bits.fixed(tag_bits) if is_first else readings[-1].b
+        context.turn(is_first, now_s)
+        readings.append(reading := context.read(bits, (own, tag)))
+        if context.is_submitted or reading.a != own or abs(reading.t_s) >= MAX_TIME_S:
+            raise ValueError("not a reading of this stake's")
+    return readings
+
+
 def _form_of(reading: Reading) -> _Form:
     if reading.key:
         return _Form.SUBMITTED
@@ -145,6 +169,19 @@ class _Context:
         self._cm: int | None = None
         self._first_s: int | None = None
         self._t_s = self._gap = self._span = self._count = self._step_cm = self._step_s = 0
+
+    @classmethod
+    def daily(cls) -> "_Context":
+        """It expects a day's normal point of hourly results."""
+        context = cls()
+        context._form, context._span, context._count = _Form.TICKED, 23 * 3600 // TICK_S, 24
+        return context
+
+    def turn(self, is_new_link: bool, now_s: int) -> None:
+        """Before each of several links' readings. The last link still tells what span and count to expect."""
+        self._gap = 0
+        if is_new_link:
+            self._cm, self._first_s, self._step_cm, self._order = None, now_s, 0, _SECONDS_ORDER
 
     @property
     def is_submitted(self) -> bool:

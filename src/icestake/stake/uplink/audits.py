@@ -1,7 +1,7 @@
 """Finds out whether the office still has the readings that a stake counts as collected. Its folder may have been lost.
 
-Every six hours the stake says how many it has taken. An office that has as many says nothing. One that has fewer
-answers, and gets a count of each quarter of that time, and so on down to two days, which are sent again.
+Each record says how many the stake has taken, and its receipt says whether the office has as many. One that has fewer
+gets a count of each quarter of that time, and so on down to two days, which are sent again.
 Those that a dead stake took are counted link by link, by whoever holds them, and a link is sent again whole.
 """
 
@@ -28,50 +28,50 @@ class Audits:
     def __init__(self, own_address: int, disk: Disk, most_bytes: int) -> None:
         self.lacking: set[Reading] = set()  # to be sent again, until each has another receipt
         self._own, self._disk, self._most_bytes = own_address, disk, most_bytes
-        self._asked: dict[bytes, tuple[Audit, int]] = {}  # the last few by code, and how far each might have counted
-        self._doubted: set[_Span] = set()  # the parts of counts that were answered
-        self._counted_s = -math.inf
+        self._until_s: dict[Audit, int] = {}  # how far each of the last few might have counted
+        self._short_s, self._counted_s = (
+            math.inf,
+            -math.inf,
+        )  # when it last found readings lacking, and last counted links
         self._last_link = 0, 0  # that was counted
 
-    def due(self, now_s: float, absent: Container[int] = ()) -> list[bytes]:
-        """The parcels to send now. `absent` are the peers that it no longer hears."""
-        is_repeating = self.lacking and abs(now_s - self._counted_s) < REPEATED_S
-        if self._doubted:
-            audits, self._doubted = self._count(sorted(self._doubted)), set()
-        elif now_s // COUNT_S != self._counted_s // COUNT_S and not is_repeating:
-            audits = self._count([(0, parcels.LAST_S)]) + [(each, each.last_s) for each in self._count_links(absent)]
-        else:
+    def of_own(self, now_s: float) -> Audit | None:
+        """None while it is sending again what the office lacks."""
+        self._short_s = min(self._short_s, now_s) if self.lacking else math.inf
+        is_repeating = self.lacking and now_s < self._short_s + REPEATED_S
+        return None if is_repeating else next(iter(self._count([(0, parcels.LAST_S)])), None)
+
+    def of_absent(self, now_s: float, absent: Container[int]) -> list[Audit]:
+        """`absent` are the peers that it no longer hears."""
+        if abs(now_s - self._counted_s) < COUNT_S or self.lacking:
             return []
         self._counted_s = now_s
-        asked = {parcels.code_of(parcels.pack_audit(each[0])): each for each in audits}
-        self._asked = dict([*self._asked.items(), *asked.items()][-_MOST_ASKED:])
-        return [parcels.pack_audit(each) for each, _ in audits]
+        return self._count_links(absent)
 
-    def take_receipt(self, code: bytes) -> bool:
-        """Returns whether it answers an audit."""
-        if code not in self._asked:
-            return False
-        (_, first_s, last_s, _, link), until_s = self._asked.pop(code)
+    def take_shortfall(self, audit: Audit) -> list[Audit]:
+        """The office has fewer. Returns the counts of its parts, unless it is short enough to be sent again."""
+        (_, first_s, last_s, _, link), until_s = audit, self._until_s.get(audit, audit.last_s)
         if link or last_s - first_s <= REPEATED_S:
             readings = (each.reading for each in self._collected(first_s, until_s))
             self.lacking.update(each for each in readings if (each[:2] == link if link else each.a == self._own))
-        else:
-            starts_s = [first_s + (last_s - first_s) * part // PARTS for part in range(PARTS)]
-            self._doubted.update((from_s, to_s - 1) for from_s, to_s in pairwise([*starts_s, until_s + 1]))
-        return True
+            return []
+        starts_s = [first_s + (last_s - first_s) * part // PARTS for part in range(PARTS)]
+        return self._count([(from_s, to_s - 1) for from_s, to_s in pairwise([*starts_s, until_s + 1])])
 
-    def _count(self, spans: list[_Span]) -> list[tuple[Audit, int]]:
+    def _count(self, spans: list[_Span]) -> list[Audit]:
         """It stops short of those that await a receipt, which the office would count in place of lost ones."""
         own = [each for each in self._entries(0, parcels.LAST_S) if each.reading.a == self._own]
         taken = {each.reading for each in own if each.collected}
         lately_s = max((each.t_s for each in taken), default=0) - REPEATED_S
         awaited_s = (each.reading.t_s for each in own if not (each.reading in taken or each.unconfirmed))
         end_s = min((int(t_s) for t_s in awaited_s if t_s > lately_s), default=math.inf)
-        return [
-            (Audit(self._own, min(times_s), max(times_s), len(times_s)), last_s)
+        audits = {
+            Audit(self._own, min(times_s), max(times_s), len(times_s)): last_s
             for first_s, last_s in spans
             if (times_s := [int(each.t_s) for each in taken if first_s <= each.t_s <= min(last_s, end_s - 1)])
-        ]
+        }
+        self._until_s = dict([*self._until_s.items(), *audits.items()][-_MOST_ASKED:])
+        return list(audits)
 
     def _count_links(self, absent: Container[int]) -> list[Audit]:
         """The next few in turn of those whose taker may be dead: an absent peer's, and any that it keeps for others."""

@@ -57,6 +57,10 @@ class Gradient:
         """Whether parcels end here."""
         return self.height is not None and not self.height[1]
 
+    def parents(self) -> list[int]:
+        lower = sorted((each.height, tag) for tag, each in self._neighbours.items() if self.is_lower(tag))
+        return [int.from_bytes(tag, "little") for _, tag in lower]
+
     def is_lower(self, tag: bytes) -> bool:
         return bool(self.height and tag in self._neighbours and self._neighbours[tag].height < self.height)
 

@@ -13,12 +13,13 @@ from icestake.stake.ports import ADDRESS_BYTES, Alarm, Ellipse, Estimate, Fix, R
 from icestake.stake.radio.wire import Fields
 
 REPORT, BOOT, READINGS, FIX, RENEWALS, ALARMS, DEBUTS, ITEMS, AUDIT = range(9)  # a boot is a restart's first report
+RECORD = 11
 READ = "reading"  # the one kind of item that is no alarm
 ALARM_KINDS = "gps", "ranging", "moved", "clock", "lost", "cut", "opening", "speed", "spares", "unproven"
 _GRAVE = frozenset(2 * ALARM_KINDS.index(kind) + 1 for kind in ("opening", "lost"))
 _ITEM_KINDS = *ALARM_KINDS[:7], READ, *ALARM_KINDS[7:]
 SERIALS, _SERIAL_BYTES = 1 << 12, 2
-CODE_BYTES = 8
+CODE_BYTES, NAME_BYTES = 8, 7  # the first of a code's bytes are the same in both kinds of receipt
 _HEAD_BYTES = 1 + ADDRESS_BYTES
 _ALARM_BYTES = _LINK_BYTES = ADDRESS_BYTES + 1
 # Time, x, y, reach, vx, vy, growth, slack, age, fill, and whether it is complete:
@@ -58,7 +59,7 @@ class Item(NamedTuple):
 
 
 class Audit(NamedTuple):
-    """How many collected readings a stake took between two times. A receipt for it says that the office lacks some."""
+    """How many collected readings a stake took between two times. Its receipt says if the office lacks some."""
 
     origin: int
     first_s: int
@@ -72,9 +73,24 @@ def code_of(parcel: bytes) -> bytes:
     return hashlib.blake2b(parcel, digest_size=CODE_BYTES).digest()
 
 
+def shortfall_of(code: bytes) -> bytes:
+    """The receipt for a parcel whose audit counts more readings than the office has."""
+    return code[:NAME_BYTES] + bytes((code[NAME_BYTES] ^ 1,))
+
+
+def fill_code(fill: float | None) -> int:
+    return _UNKNOWN_FILL if fill is None else _NO_ROOM if math.isinf(fill) else min(int(100 * fill), 125)
+
+
+def fill_of(code: int) -> float | None:
+    return None if code == _UNKNOWN_FILL else math.inf if code == _NO_ROOM else code / 100
+
+
 def needs_receipt(parcel: bytes) -> bool:
     """A report without alarms needs none, since the next one replaces it."""
-    return parcel[0] in (BOOT, READINGS, ALARMS, ITEMS, AUDIT) or (parcel[0] == REPORT and len(parcel) >= LEAST_BYTES)
+    return parcel[0] in (BOOT, READINGS, ALARMS, ITEMS, AUDIT, RECORD) or (
+        parcel[0] == REPORT and len(parcel) >= LEAST_BYTES
+    )
 
 
 def is_grave(parcel: bytes) -> bool:
@@ -99,11 +115,10 @@ def pack_report(report: Report, model: Model, most_bytes: int = 255) -> list[byt
     steps, pace = (place - model.origin) / model.position_unit_m, velocity / bound * _SPEED_STEPS + _STILL * (1 + 1j)
     head = bytes((BOOT if report.is_boot else REPORT,)) + _on_air(report.origin)
     age = math.ceil(_AGE_STEPS * math.log2(1 + max(estimate.age_s, 0.0)))
-    percent = _UNKNOWN_FILL if fill is None else _NO_ROOM if math.isinf(fill) else min(int(100 * fill), 125)
     last = {(about, kind): raised for about, kind, raised in report.alarms}
     alarms = [_on_air(about) + bytes((2 * ALARM_KINDS.index(kind) + raised,)) for (about, kind), raised in last.items()]
     each = (most_bytes - REPORT_BYTES - _SERIAL_BYTES) // _ALARM_BYTES
-    health = age, percent, report.is_complete and len(alarms) <= each
+    health = age, fill_code(fill), report.is_complete and len(alarms) <= each
 
     def state(reach: int, growth: int) -> bytes:
         motion = pace.real, pace.imag, growth, estimate.slack_m // _SLACK_UNIT_M
@@ -200,9 +215,8 @@ def unpack_report(parcel: bytes, model: Model) -> Report:
         region=(Ellipse(place.real, place.imag, radius_m, radius_m, 0.0),),
         slack_m=slack * _SLACK_UNIT_M,
     )
-    fill = None if percent == _UNKNOWN_FILL else math.inf if percent == _NO_ROOM else percent / 100
     word = bool(is_complete), serial_of(parcel)[0]
-    return Report(origin_of(parcel), float(t_s), estimate, fill, alarms, parcel[0] == BOOT, *word)
+    return Report(origin_of(parcel), float(t_s), estimate, fill_of(percent), alarms, parcel[0] == BOOT, *word)
 
 
 def pack_readings(readings: Sequence[Reading], most_bytes: int, sender: int | None = None) -> Iterator[bytes]:

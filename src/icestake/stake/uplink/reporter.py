@@ -6,7 +6,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from icestake.stake.ledger.disk import Disk, DiskError, peer_of
-from icestake.stake.ledger.ledger import Ledger, mark_of
+from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.model import Model
 from icestake.stake.ports import (
     DAY_S,
@@ -22,23 +22,17 @@ from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.demands import Priority
 from icestake.stake.uplink import parcels, renewals, seals
 from icestake.stake.uplink.account import RESTATE_S, Account
-from icestake.stake.uplink.audits import Audits
+from icestake.stake.uplink.cargo import Carrier
 from icestake.stake.uplink.departures import Departures
-from icestake.stake.uplink.frames import BULK, MARK, PROMPT, ROUTINE, URGENT, has_room
+from icestake.stake.uplink.frames import MARK, PROMPT, ROUTINE, URGENT, has_room
 from icestake.stake.uplink.parcels import CODE_BYTES, READINGS, Report, code_of
-from icestake.stake.uplink.queue import FULL_BYTES
 from icestake.stake.uplink.relay import Relay
 from icestake.stake.uplink.reports import NEWS_ROUNDS, Reports
 from icestake.stake.uplink.rounds import Rounds
+from icestake.stake.uplink.shipping import RESEND_ROUNDS, Shipper
 
 # journal/office/gateways.md has the arithmetic behind these.
-SHIP_S = 7200.0  # between shipments of readings
-RESHIP_S = 0.75 * DAY_S  # the wait for a shipment's receipt
-OTHERS_S = 3 * DAY_S  # a reading that its taker has not got collected by then is sent by whoever holds it
-RESEND_ROUNDS = 150  # the wait for a receipt. It doubles up to a day, but for news that could bar ground
-FIRST_SHIP_ROUNDS = 30  # after a boot: most links have a reading by then
 GAP_ROUNDS = 3, 12, 30  # after an `opening` alarm, the readings that measure the gap are sent at these times
-MARK_ROUNDS = 30  # receipts are gathered for this long, since each use of them reads the whole disk
 UPLINK_S = 3600.0  # a gateway that has had no receipt for this long, and for a trip's rounds, gives way to others
 RETURN_WAVES = 3  # a route that leaps ahead by more waves has been out, and may have lost the news
 MOST_AWAITED = 64
@@ -63,20 +57,19 @@ class Reporter:
         self._budget, self._reports = budget, Reports(model, self._relay)
         self._heard: list[bytes] = []
         self._receipts: list[bytes] = []
-        self._released: list[bytes] = []
         self._news: dict[bytes, _Awaited] = {}  # alarms and hurried readings without a receipt, by their codes ...
-        self._shipped: dict[bytes, _Awaited] = {}  # ... and other readings
-        self._safe: list[Reading] = []  # in the office, which the ledger has yet to learn
         self._fill: float | None = None
         self._account, self._disk = Account(self._own, self._relay.parcel_bytes), disk
-        self._audits = Audits(self._own, disk, self._relay.parcel_bytes)
+        self._carrier = Carrier(self._own % 2**24, model, budget, wire.survey_seed(model, config.survey))
+        self._shipper = Shipper(config, self._carrier, disk)
+        self.charge: float | None = None
         self._wave = math.inf  # of its route, as news was last sent
         self._owed: set[bytes] = set()  # the codes of the news that its lease depends on
         self._fresh: dict[bytes, float] = {}  # of those, the urgent ones of the last period, and when that ends
         self._departures = Departures(self._own, model)
         self._departed: dict[Reading, bool] = {}  # that have yet to be hurried
-        self._rounds, self._marked, self._probed, self._receipted = Rounds(model.round_s), 0, 0, 0
-        self._ship_s = self._now_s = -math.inf
+        self._rounds, self._probed, self._receipted = Rounds(model.round_s), 0, 0
+        self._now_s = -math.inf
         self._gap_rounds: list[int] = []
 
     @property
@@ -85,14 +78,15 @@ class Reporter:
         if not self._relay.gradient.height:
             return math.inf
         gap_s = self._rounds.time_s(min(self._gap_rounds, default=math.inf))
-        return min(self._relay.due_s, self._reports.warning_s, gap_s)
+        return min(self._relay.due_s, self._reports.warning_s, gap_s, self._carrier.due_s)
 
     @property
     def wake_on(self) -> tuple[Pattern, ...]:
-        return self._relay.wake_on
+        return self._relay.wake_on + self._carrier.wake_on if self._relay.gradient.height else ()
 
     def sift(self, frames: Sequence[Frame]) -> Sequence[Frame]:
         """Keeps the uplink's frames, and returns the rest."""
+        frames = self._carrier.sift(frames)
         self._heard = [payload for _, payload in frames if payload[:1] == MARK and self._fits]
         return [frame for frame in frames if frame[1][:1] != MARK] if self._heard else frames
 
@@ -105,13 +99,15 @@ class Reporter:
             self._relay.trail.hear_receipt(code, None)
             self._receipted = self._rounds.number
         self._receipts += codes
+        self._carrier.take_receipts(codes)
+        self._shipper.receipts += codes
 
     def listen(self, now_s: float) -> None:
+        self._shipper.receipts += self._carrier.hear(now_s)
         if self._is_on or self._heard:
             quiet_rounds = self._rounds.number - self._receipted
             has_uplink = quiet_rounds <= max(renewals.TRIP_ROUNDS, UPLINK_S / self._model.round_s)
-            receipts, self._released = self._relay.hear(now_s, self._heard, has_uplink)
-            self._receipts += receipts
+            self._receipts += self._relay.hear(now_s, self._heard, has_uplink)[0]
             self._relay.demand()
 
     def speak(self, now_s: float, output: Output, ledger: Ledger) -> Output:
@@ -124,9 +120,7 @@ class Reporter:
             self._fill = output.fill
         if now_s < self._now_s:  # the stake has taken its neighbours' time, and begins again
             self._reports, self._is_boot = Reports(self._model, relay), True
-            self._ship_s = -math.inf
             self._news.clear()
-            self._shipped.clear()
             self._owed.clear()
         if not -math.inf < self._now_s <= now_s:
             self._account = Account(self._own, relay.parcel_bytes)
@@ -142,7 +136,7 @@ class Reporter:
         self._restate()
         if not (self._is_on or self._heard):
             return output
-        self._settle(self._receipts, self._released, ledger)
+        self._settle(self._receipts)
         self._receipts = []
         self._account.save(self._disk)
         if relay.gradient.height:
@@ -152,7 +146,11 @@ class Reporter:
             self._reports.send(self._state(output), self._budget.is_demanded(Priority.SETTLING), self._rounds.number)
             self._send_readings(ledger)
             self._probe_uplink(output)
-        sent, arrived, relay.arrived = relay.speak(), relay.arrived, []
+        self._shipper.step(
+            now_s, ledger, self._fill, self.charge, bool(relay.gradient.height and self._reports.has_begun)
+        )
+        sent = relay.speak() + self._carrier.speak(relay.gradient.parents(), relay.gradient.is_sink)
+        arrived, relay.arrived, self._carrier.arrived = relay.arrived + self._carrier.arrived, [], []
         return output._replace(payloads=[*output.payloads, *sent], parcels=arrived) if sent or arrived else output
 
     def _state(self, output: Output) -> Report:
@@ -226,7 +224,7 @@ class Reporter:
         if not self._departed:
             return
         with suppress(DiskError):
-            unsent = self._unsent(ledger, [])
+            unsent = self._unsent(ledger)
             shown = {each for each, shows in self._departed.items() if shows and not ledger.is_unanswered(each)}
             shown -= self._account.readings.keys()  # collected or not: a crew's stick may be days from the office
             peers = {peer_of(each, self._own) for each in (*unsent, *shown) if each in self._departed}
@@ -242,85 +240,23 @@ class Reporter:
                 self._note_gap()
             self._departed.clear()
 
-    def _unsent(self, ledger: Ledger, under_way: Sequence[bytes], lost: Iterable[Reading] = ()) -> list[Reading]:
-        """The acknowledged readings that are neither in the office, nor in the news or these other parcels."""
-        sent = [*under_way, *(each.parcel for each in self._news.values() if each.parcel[0] == READINGS)]
-        done = {*self._safe, *(reading for parcel in sent for reading in parcels.unpack_readings(parcel))}
-        held = dict.fromkeys((*ledger.uncollected(overheard=False)[0], *sorted(lost)))
-        return [each for each in held if each not in done and not ledger.is_unanswered(each)]
+    def _unsent(self, ledger: Ledger) -> list[Reading]:
+        sent = (each.parcel for each in self._news.values() if each.parcel[0] == READINGS)
+        done = {reading for parcel in sent for reading in parcels.unpack_readings(parcel)}
+        return [each for each in self._shipper.unsent(ledger) if each not in done]
 
     def _send_readings(self, ledger: Ledger) -> None:
-        now_s, relay = self._now_s, self._relay
-        if is_gap := bool(self._gap_rounds) and self._rounds.number >= self._gap_rounds[0]:
+        if self._gap_rounds and self._rounds.number >= self._gap_rounds[0]:
             del self._gap_rounds[0]
-        elif (
-            now_s < self._ship_s
-            or self._rounds.number < FIRST_SHIP_ROUNDS
-            or not self._reports.has_begun
-            or relay.queue.is_full
-        ):
-            return
-        under_way = [each.parcel for each in self._shipped.values() if now_s < each.due_s or each.parcel in relay.queue]
-        try:
-            held = self._unsent(ledger, under_way, self._audits.lacking)
-            for parcel in self._audits.due(now_s, ledger.absent):
-                relay.post(parcel, BULK)
-        except DiskError:
-            held = []
-        due = [each for each in held if is_gap or self._is_its_turn(each, ledger.absent)]
-        self._ship_s, size = (now_s // SHIP_S + 1) * SHIP_S, 0
-        wait_s = max(RESHIP_S, RESEND_ROUNDS * self._model.round_s)
-        for parcel in self._pack_readings(due):
-            if size >= FULL_BYTES:  # the rest follows as the queue empties
-                self._ship_s = now_s + RESEND_ROUNDS * self._model.round_s
-                break
-            size += len(parcel)
-            _keep(self._shipped, _Awaited(parcel, BULK, wait_s, now_s + wait_s))
-            relay.post(parcel, ROUTINE if is_gap else BULK)
+            with suppress(DiskError):
+                self._shipper.hurry(self._unsent(ledger))
 
-    def _is_its_turn(self, reading: Reading, absent: Container[int]) -> bool:
-        sender = reading.b if reading.a in absent else reading.a
-        return sender == self._own or reading in self._audits.lacking or abs(self._now_s - reading.last_s) > OTHERS_S
-
-    def _settle(self, receipts: Sequence[bytes], released: Sequence[bytes], ledger: Ledger) -> None:
+    def _settle(self, receipts: Sequence[bytes]) -> None:
         for receipt in receipts:
-            if not seals.is_believed(receipt, self._key or b""):
-                continue
-            code = receipt[:CODE_BYTES]
-            news, shipped = self._news.pop(code, None), self._shipped.pop(code, None)
-            if awaited := news or shipped:
+            if seals.is_believed(receipt, self._key or b"") and receipt[:CODE_BYTES] in self._news:
+                del self._news[receipt[:CODE_BYTES]]
                 self._relay.trail.echo(receipt)
-                self._owed.discard(code)
-                if awaited.parcel[0] == READINGS:
-                    self._relay.release(awaited.parcel)
-                    self._safe += parcels.unpack_readings(awaited.parcel)
-                    if self._audits.lacking:
-                        self._audits.lacking.difference_update(self._safe)
-                        self._ship_s = self._ship_s if self._audits.lacking else -math.inf
-            with suppress(DiskError):  # the next audit is answered too
-                self._take_answer(receipt)
-        for parcel in released:
-            with suppress(ValueError):
-                ledger.forget(readings := parcels.unpack_readings(parcel))
-                self._safe += filter(self._may_be_released, readings)
-        if self._safe and self._key is not None and self._rounds.number // MARK_ROUNDS > self._marked // MARK_ROUNDS:
-            ledger.collected(b"".join(map(mark_of, self._safe)))  # if the disk fails, they are sent again
-            self._safe = []
-        self._marked = self._rounds.number
-
-    def _may_be_released(self, reading: Reading) -> bool:
-        """A neighbour's word has no seal, so a stake with a key does not take it for what it took itself."""
-        return self._own == reading.b or (self._own == reading.a and not self._key)
-
-    def _take_answer(self, receipt: bytes) -> None:
-        """If it is one to an audit. Receipts that are on their way may be from before the office's loss."""
-        is_first = not self._audits.lacking
-        if self._audits.take_receipt(receipt[:CODE_BYTES]):
-            self._relay.trail.echo(receipt)
-            self._ship_s = -math.inf
-            if is_first:
-                self._safe = [each for each in self._safe if each.a != self._own]
-                self._shipped.clear()
+                self._owed.discard(receipt[:CODE_BYTES])
 
 
 def _keep(awaited: dict[bytes, _Awaited], new: _Awaited, owed: Container[bytes] = ()) -> None:

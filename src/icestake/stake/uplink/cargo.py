@@ -1,0 +1,337 @@
+"""Carries parcels to a gateway, a hop at a time, and their receipts back. docs/wire.md has the frames.
+
+A parcel goes to one parent, and stays in the stake's custody until that parent has answered. A stake with little to
+carry uses the wakes that it has anyway. One with a full frame or an urgent parcel wakes, and rouses the parent.
+"""
+
+import math
+import struct
+import zlib
+from collections import Counter, deque
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from enum import IntEnum
+
+from icestake.stake.model import Model
+from icestake.stake.ports import Frame, Pattern
+from icestake.stake.radio import wire
+from icestake.stake.radio.budget import Budget
+from icestake.stake.radio.demands import Action, Demand, Priority
+from icestake.stake.uplink import parcels, seals
+from icestake.stake.uplink.receipts import HURRIED_ROUNDS, LEISURE_ROUNDS, Trail
+
+# journal/office/daily-records-as-cargo.md has the figures behind these.
+PATIENCE = 3  # frames without an answer before another parent is tried. Each change may double a parcel
+MOST_DOUBLINGS = 3  # of the wait, while no parent answers
+FULL_BYTES, MOST_BYTES = 640, 4096  # children then hold back all but urgent parcels; and it takes none
+FULL_ROUNDS = 20  # a parent's word of its load counts for so long
+CHEAP_WAKE_S = 300.0  # with rounds so long, a stake can afford to wake in each
+WORTHWHILE_SHARE = 0.25  # of the bucket: a frame that is cut short by the budget is at least this large
+SHORT_ROUNDS = 3  # the wait for bytes, or for room at a parent
+RELEASES, RELEASE_ROUNDS = 3, 5  # the sendings of word that readings are in the office, and the gap between them
+
+MARK, _HURRY = b"\xd1", 0x80
+_HEADER = struct.Struct("<c3s3sBB")  # the mark, the sender, the addressee, a serial with _HURRY, and the load
+_NAME_BYTES, _ANSWER_BYTES, _CHECKSUM_BYTES, _LOAD_UNIT_BYTES = 3, 2, 4, 32
+_NOBODY = b"\xff" * _NAME_BYTES
+_FRAMING_BYTES = _HEADER.size + _CHECKSUM_BYTES
+_LEAST_PAYLOAD_BYTES = _FRAMING_BYTES + wire.SECTION_BYTES + parcels.LEAST_BYTES
+_KEPT_FLIGHTS = 16
+
+
+class _Kind(IntEnum):
+    URGENT = 0  # a parcel, as is ...
+    ROUTINE = 1
+    ANSWERS = 2
+    RECEIPTS = 3
+    SEALED = 4  # receipts with their seals
+    RELEASE = 5  # readings that are in the office
+
+
+_RECEIPT_BYTES = {_Kind.RECEIPTS: parcels.CODE_BYTES, _Kind.SEALED: seals.SEALED_BYTES}
+_Sections = list[tuple[int, bytes]]
+
+
+@dataclass(slots=True)
+class _Held:
+    is_urgent: bool
+    due_s: float = -math.inf  # from when it may be sent, or sent again
+    to: bytes = _NOBODY  # who was last sent it
+
+
+@dataclass(slots=True)
+class _Parent:
+    load_bytes: int = 0  # as it last said, and what it has been sent since
+    heard_s: float = -math.inf
+    unanswered: int = 0
+
+
+class Carrier:
+    """In each wake: `sift` and `hear`; once the survey has spoken, any `post`; then `speak`, if neighbours listen."""
+
+    def __init__(self, number: int, model: Model, budget: Budget, seed: int) -> None:
+        radio = model.sheet.radio
+        self._name, self._budget, self._seed, self._round_s = _name_of(number), budget, seed, model.round_s
+        self._frame_cost = radio.frame_overhead_bytes + _FRAMING_BYTES
+        self._room = min(radio.max_frame_bytes - self._frame_cost, 255)
+        paid_bytes = max(int(WORTHWHILE_SHARE * budget.depth), radio.frame_overhead_bytes + _LEAST_PAYLOAD_BYTES)
+        self.parcel_bytes = min(self._room, paid_bytes - self._frame_cost) - wire.SECTION_BYTES  # any stake can pay
+        self.arrived: list[bytes] = []  # at this gateway, until the caller takes them
+        self.released: list[bytes] = []  # parcels of readings that neighbours say are in the office, likewise
+        self._trail, self._are_wakes_cheap = Trail(model.round_s), model.round_s >= CHEAP_WAKE_S
+        self._heard: list[bytes] = []
+        self._held: dict[bytes, _Held] = {}
+        self._parents: dict[bytes, _Parent] = {}
+        self._flights: deque[tuple[bytes, bytes, list[bytes]]] = deque(maxlen=_KEPT_FLIGHTS)  # to whom, answer, parcels
+        self._answers: Counter[bytes] = Counter()  # with the sendings that are left ...
+        self._releases: Counter[bytes] = Counter()  # ... likewise
+        self._is_sink = self._is_roused = False
+        self._now_s = self._release_s = self._short_s = -math.inf
+        self._serial = number
+
+    @property
+    def load_bytes(self) -> int:
+        return sum(map(len, self._held))
+
+    @property
+    def due_s(self) -> float:
+        """When it needs a wake, or infinity."""
+        urgent_s = [each.due_s for each in self._held.values() if each.is_urgent and self._parents]
+        urgent_s += [each.due_s for each in self._trail.owed.values() if each.is_hurried]
+        soonest_s = -math.inf if self._is_roused else min([*urgent_s, max(self._routine_s, self._short_s)])
+        return max(soonest_s, self._now_s + self._round_s)
+
+    @property
+    def wake_on(self) -> tuple[Pattern, ...]:
+        hurry, anyone = bytes((_HURRY,)), bytes(_NAME_BYTES)
+        return (Pattern(0, b"\xff" + anyone + _NOBODY + hurry, MARK + anyone + self._name + hurry),)
+
+    def sift(self, frames: Sequence[Frame]) -> Sequence[Frame]:
+        """Keeps its own frames, and returns the rest."""
+        own = [payload for _, payload in frames if payload[:1] == MARK]
+        self._heard += own
+        return [frame for frame in frames if frame[1][:1] != MARK] if own else frames
+
+    def hear(self, now_s: float) -> list[bytes]:
+        """Returns the receipts that were heard."""
+        if now_s < self._now_s:  # the stake has taken its neighbours' time
+            self._held = {parcel: _Held(each.is_urgent) for parcel, each in self._held.items()}
+            self._parents, self._release_s, self._short_s = {}, -math.inf, -math.inf
+            self._trail.hasten()
+        heard, self._heard, self._now_s, receipts = self._heard, [], now_s, []
+        for frame in heard:
+            if len(frame) >= _FRAMING_BYTES and zlib.crc32(frame, self._seed) == wire.RESIDUE:
+                receipts += self._read(frame)
+        self._demand()
+        return receipts
+
+    def post(self, parcel: bytes, is_urgent: bool = False) -> None:
+        """It is dropped if too many wait. Its origin sends it again until its receipt comes."""
+        if self._is_sink:
+            self.arrived.append(parcel)
+        elif parcel not in self._held and self.load_bytes < 2 * MOST_BYTES:
+            self._held[parcel] = _Held(is_urgent)
+
+    def holds(self, parcel: bytes) -> bool:
+        return parcel in self._held
+
+    def withdraw(self, parcel: bytes) -> None:
+        self._held.pop(parcel, None)
+
+    def take_receipts(self, receipts: Iterable[bytes]) -> None:
+        """From the office, at a gateway."""
+        for receipt in receipts:
+            self._trail.hear_receipt(receipt, None)
+
+    def echo(self, receipt: bytes) -> None:
+        """Takes one for a parcel of the stake's own."""
+        if not self._is_sink:
+            self._trail.echo(receipt, _NOBODY)
+
+    def release(self, readings: Iterable[bytes]) -> None:
+        """Tells the neighbours, who hold the other ends and copies, that these parcels' readings are in the office."""
+        self._releases.update(dict.fromkeys(readings, RELEASES))
+
+    def speak(self, parents: Sequence[int], is_sink: bool) -> list[bytes]:
+        """The frames to send, which are paid for. `parents` are numbers, the best first."""
+        self._is_sink = is_sink
+        self._parents = {name: self._parents.get(name, _Parent()) for name in map(_name_of, parents)}
+        if is_sink:
+            self.arrived += self._held
+            self._held = {}
+        sent: list[bytes] = []
+        while frame := self._next_frame(is_first=not sent):
+            sent.append(frame)
+        if not sent and self._routine_s <= self._now_s:
+            self._short_s = self._now_s + SHORT_ROUNDS * self._round_s
+        self._demand()
+        return sent
+
+    def _read(self, frame: bytes) -> list[bytes]:
+        _, sender, to, serial, load = _HEADER.unpack_from(frame)
+        if parent := self._parents.get(sender):
+            parent.load_bytes, parent.heard_s = load * _LOAD_UNIT_BYTES, self._now_s
+        self._trail.hear(sender)
+        receipts, takes = [], to == self._name and self.load_bytes < MOST_BYTES
+        for kind, body in wire.sections(frame[_HEADER.size : -_CHECKSUM_BYTES]):
+            if kind <= _Kind.ROUTINE and takes and 0 < len(body) <= self.parcel_bytes:
+                self._answers[frame[-_ANSWER_BYTES:]] = 2
+                self._is_roused |= serial >= _HURRY
+                is_hurried = kind == _Kind.URGENT or self._are_wakes_cheap
+                if self._trail.note(parcels.code_of(body), sender, self._now_s, is_hurried):
+                    self.post(body, kind == _Kind.URGENT)
+            elif kind == _Kind.ANSWERS:
+                self._take_answers(sender, _split(body, _ANSWER_BYTES))
+            elif kind in _RECEIPT_BYTES:
+                for receipt in _split(body, _RECEIPT_BYTES[_Kind(kind)]):
+                    self._trail.hear_receipt(receipt, sender)
+                    receipts.append(receipt)
+            elif kind == _Kind.RELEASE:
+                self.released.append(body)
+        return receipts
+
+    def _take_answers(self, sender: bytes, answers: Sequence[bytes]) -> None:
+        for flight in [each for each in self._flights if each[0] == sender and each[1] in answers]:
+            self._flights.remove(flight)
+            self._parents.get(sender, _Parent()).unanswered = 0
+            for parcel in flight[2]:
+                self.withdraw(parcel)
+
+    @property
+    def _is_loaded(self) -> bool:
+        """Whether its cargo is worth a wake, here and at the parent."""
+        return self._are_wakes_cheap or self.load_bytes >= self.parcel_bytes
+
+    @property
+    def _routine_s(self) -> float:
+        """When it has that much to send."""
+        dues_s = [each.due_s for each in self._held.values()] if self._parents and self._is_loaded else []
+        if len(self._trail.owed) * parcels.CODE_BYTES >= self.parcel_bytes:
+            dues_s.append(sorted(each.due_s for each in self._trail.owed.values())[len(self._trail.owed) // 2])
+        return min(dues_s, default=math.inf)
+
+    def _offered(self) -> tuple[bytes, _Sections]:
+        """A parent, and the parcels that it may be sent now: the urgent ones first, and then the oldest.
+
+        A repeat goes to the same parent. New cargo goes to the emptiest, which spreads the load near a gateway.
+        """
+        due = [(parcel, each) for parcel, each in self._held.items() if each.due_s <= self._now_s]
+        if not (due and self._parents):
+            return _NOBODY, []
+        due.sort(key=lambda pair: not pair[1].is_urgent)
+        since_s, tried = self._now_s - FULL_ROUNDS * self._round_s, {each.to for _, each in due}
+        loads = {name: each.load_bytes * (each.heard_s > since_s) for name, each in self._parents.items()}
+        failures = {name: each.unanswered // PATIENCE for name, each in self._parents.items()}
+        to = min(loads, key=lambda name: (failures[name], name not in tried, loads[name] // self.parcel_bytes))
+        return to, [
+            (_Kind.URGENT if each.is_urgent else _Kind.ROUTINE, parcel)
+            for parcel, each in due
+            if each.to == to or loads[to] < (MOST_BYTES if each.is_urgent else FULL_BYTES)
+            if failures.get(each.to, math.inf) > failures[to] or each.to == to
+        ]
+
+    def _notices(self) -> _Sections:
+        """Receipts, and then word of the readings that are in the office."""
+        due = self._trail.due(self._now_s)
+        sections: _Sections = [
+            (kind, b"".join([each for each in due if len(each) == size][: self.parcel_bytes // size]))
+            for kind, size in _RECEIPT_BYTES.items()
+            if due and len(due[0]) == size
+        ]
+        return sections + [(_Kind.RELEASE, each) for each in self._releases if self._now_s >= self._release_s]
+
+    def _wants(self, is_first: bool = True) -> tuple[bytes, _Sections, _Sections]:
+        """The addressee; what is pressing; and the rest."""
+        to, cargo = self._offered()
+        answers = b"".join(self._answers)[: self.parcel_bytes // _ANSWER_BYTES * _ANSWER_BYTES] if is_first else b""
+        pressing: _Sections = [(_Kind.ANSWERS, answers)] if answers else []
+        pressing += [each for each in cargo if each[0] == _Kind.URGENT]
+        return to, pressing, self._notices() + [each for each in cargo if each[0] != _Kind.URGENT]
+
+    def _least_bytes(self, sections: _Sections) -> int:
+        """Of a frame that is worth sending for these."""
+        size_bytes = sum(wire.SECTION_BYTES + len(body) for _, body in sections)
+        return self._frame_cost + min(size_bytes, wire.SECTION_BYTES + self.parcel_bytes) if sections else 0
+
+    def _demand(self) -> None:
+        """The bytes of its next frame, or a busy mesh would take every one."""
+        is_idle = not (self._held or self._answers or self._trail.owed or self._releases)
+        _, pressing, rest = (b"", [], []) if is_idle else self._wants()
+        size_bytes, priority = self._least_bytes(pressing or rest), Priority.REPORT if pressing else Priority.BULK
+        self._budget.agenda.post("cargo", Demand(Action.SEND, priority, size_bytes=size_bytes) if size_bytes else None)
+
+    def _next_frame(self, is_first: bool) -> bytes | None:
+        if not (self._held or self._answers or self._trail.owed or self._releases):
+            return None
+        to, pressing, rest = self._wants(is_first)
+        self._budget.agenda.post("cargo", None)
+        sections: _Sections = []
+        for priority, offered in (Priority.REPORT, pressing), (Priority.BULK, rest):
+            limit_bytes = self._budget.limit(priority)
+            if limit_bytes >= self._least_bytes(offered) or sections or priority is Priority.REPORT:
+                _fill(sections, offered, min(limit_bytes - self._frame_cost, self._room))
+        is_repeat = [kind for kind, _ in sections] == [_Kind.ANSWERS] and max(self._answers.values()) == 1
+        if is_repeat and not self._is_sink:  # an answer's second sending only rides along
+            self._answers.clear()
+        elif sections:
+            return self._send(to, sections)
+        return None
+
+    def _send(self, to: bytes, sections: _Sections) -> bytes:
+        """Makes the frame, and notes all that is in it as sent."""
+        cargo = [body for kind, body in sections if kind <= _Kind.ROUTINE]
+        receipts = [
+            each
+            for kind, body in sections
+            if kind in _RECEIPT_BYTES
+            for each in _split(body, _RECEIPT_BYTES[_Kind(kind)])
+        ]
+        if cargo:
+            is_hurried = self._is_loaded or any(self._held[each].is_urgent for each in cargo)
+        else:
+            to = self._trail.owed[receipts[0]].to if receipts else _NOBODY
+            is_hurried = bool(receipts) and self._trail.owed[receipts[0]].is_hurried
+        self._serial = (self._serial + 1) % _HURRY
+        load = min(self.load_bytes // _LOAD_UNIT_BYTES, 255)
+        data = _HEADER.pack(MARK, self._name, to, self._serial | _HURRY * is_hurried, load)
+        data += b"".join(wire.section(*each) for each in sections)
+        frame = data + zlib.crc32(data, self._seed).to_bytes(_CHECKSUM_BYTES, "little")
+        self._budget.spend(len(frame) - _FRAMING_BYTES + self._frame_cost, Priority.REPORT)
+        if cargo:
+            self._note_flight(to, frame[-_ANSWER_BYTES:], cargo, HURRIED_ROUNDS if is_hurried else LEISURE_ROUNDS)
+        for receipt in receipts:
+            self._trail.note_sent(receipt, self._now_s)
+        for kind, body in sections:
+            if kind == _Kind.ANSWERS:
+                self._answers -= Counter(_split(body, _ANSWER_BYTES))
+                self._is_roused = False
+            elif kind == _Kind.RELEASE:
+                self._releases -= Counter((body,))
+                self._release_s = self._now_s + RELEASE_ROUNDS * self._round_s
+        return frame
+
+    def _note_flight(self, to: bytes, answer: bytes, cargo: list[bytes], wait_rounds: float) -> None:
+        parent = self._parents[to]
+        wait_rounds *= 1 << min(parent.unanswered // PATIENCE, MOST_DOUBLINGS)
+        parent.unanswered += any(self._held[each].to == to for each in cargo)
+        parent.load_bytes += sum(map(len, cargo))
+        self._flights.append((to, answer, cargo))
+        for parcel in cargo:
+            self._held[parcel].due_s, self._held[parcel].to = self._now_s + wait_rounds * self._round_s, to
+
+
+def _name_of(number: int) -> bytes:
+    return number.to_bytes(_NAME_BYTES, "little")
+
+
+def _split(body: bytes, size: int) -> list[bytes]:
+    return [body[at : at + size] for at in range(0, len(body) - size + 1, size)]
+
+
+def _fill(sections: _Sections, offered: _Sections, room: int) -> None:
+    """Adds from the front, up to the first that does not fit. Small parcels thus never starve a large one."""
+    room -= sum(wire.SECTION_BYTES + len(body) for _, body in sections)
+    for section in offered:
+        if (room := room - wire.SECTION_BYTES - len(section[1])) < 0:
+            break
+        sections.append(section)
