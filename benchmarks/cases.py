@@ -26,10 +26,12 @@ from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
 from icestake.record.report import Report
 from icestake.record.scores import Scores
+from icestake.stake.publish.monitors import MONITORS
 from icestake.world.document import Table, read_document
 from icestake.world.scenario import load_scenario
 
 CASES = Path(__file__).resolve().parents[1] / "tests" / "cases"
+DEFENCES = "particles", "alignment", "modes", "widening", "censoring", "map", *MONITORS
 MEASURES: dict[str, Callable[[Scores], np.ndarray]] = {  # each gives a value for every round
     "coverage": lambda scores: scores.covered.mean(axis=1),
     "usable_share": lambda scores: scores.usable.mean(axis=1),
@@ -121,7 +123,7 @@ def misses(name: str, seed: int | None, without: frozenset[str] = frozenset()) -
 @click.argument("names", nargs=-1, type=click.Choice(list(table())), metavar="[CASES]...")
 @click.option("--quick", is_flag=True, help="Only the quick tier.")
 @click.option("--seeds", help="In place of each case's own, such as 1-20.")
-@click.option("--without", multiple=True, help="A defence to switch off.")
+@click.option("--without", multiple=True, type=click.Choice(DEFENCES), metavar="NAME", help="A defence to switch off.")
 @click.option("--jobs", type=int, default=cores())
 def main(names: tuple[str, ...], quick: bool, seeds: str | None, without: tuple[str, ...], jobs: int) -> None:
     cases = {name: case for name, case in table().items() if name in (names or [name]) and case.quick >= quick}

@@ -216,6 +216,7 @@ def on_line(crevasses: Sequence[Sighting | Crevasse], true_line: shapely.Geometr
 def write_estimates(run: Path, part: str, stakes: Estimates) -> None:
     lobes = pa.StructArray.from_arrays(list(stakes.ellipses.T), fields=list(ELLIPSE))
     columns = {"stake": pa.array(stakes.ids, pa.string()), "region": pa.ListArray.from_arrays(stakes.offsets, lobes)}
+    columns["cause"] = [""] * len(stakes)
     columns |= {name: getattr(stakes, name) for name in SCHEMAS["estimates"].names if name not in columns}
     write_part(part_path(run, "estimates", part), pa.table(columns, SCHEMAS["estimates"]))
 

@@ -8,12 +8,12 @@ NAME is a ground of the scoreboard, or a scenario file.
 
 import math
 import tempfile
-from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
 import click
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
@@ -21,13 +21,11 @@ from benchmarks.scoreboard.boards import is_ground, write_ground
 from benchmarks.trial import data_option
 from icestake.engines.firmware import Stake
 from icestake.engines.sim import run_sim
-from icestake.stake.bp.error_budget import ErrorBudget
+from icestake.record.causes import CAUSES
+from icestake.record.run import open_run
 from icestake.stake.ledger.disk import Disk
-from icestake.stake.ports import USABLE_REACH_M, Output, StakeConfig
+from icestake.stake.ports import Output, StakeConfig
 from icestake.world.scenario import Scenario, load_scenario
-
-DEVIATIONS = (*ErrorBudget._fields, "own_fix")  # the other terms are lengths
-RADIUS = 3.0  # the fewest deviations that a region spans
 
 
 def record_budgets(scenario: Scenario, out: Path) -> list[dict[str, Any]]:
@@ -50,12 +48,12 @@ def record_budgets(scenario: Scenario, out: Path) -> list[dict[str, Any]]:
     return rows
 
 
-def cause_of(row: dict[str, Any]) -> str:
-    """The term that adds most to a region, where terms make it up."""
-    if row["basis"] not in ("mesh", "own fix"):
-        return row["basis"]
-    terms = row["error_budget_m"]
-    return max(terms, key=lambda name: terms[name] * (RADIUS if name in DEVIATIONS else 1.0))
+def closed_shares(run: Path) -> dict[str, float]:
+    """Of all stake-rounds that have an estimate, by the cause of each closed region."""
+    record, counts, total = open_run([run]), np.zeros(len(CAUSES)), 0
+    for now in record.record.snapshots(record.ends_s):
+        counts, total = counts + np.bincount(now.cause[~now.usable], minlength=len(CAUSES)), total + len(now)
+    return {cause: count / total for cause, count in zip(CAUSES, counts.tolist(), strict=True) if count}
 
 
 @click.command(help=__doc__)
@@ -70,11 +68,12 @@ def main(name: str, seed: int, stakes: int, out: Path | None, data: Path) -> Non
     with tempfile.TemporaryDirectory(prefix="icestake-why-") as scratch:
         path = write_ground(name, seed, stakes, data, Path(scratch) / "ground") if is_ground(name) else Path(name)
         rows = record_budgets(load_scenario(path), Path(scratch) / "run")
+        shares = closed_shares(Path(scratch) / "run")
     if out:
         pq.write_table(pa.Table.from_pylist(rows), out)
-    click.echo(f"{'closed by':<16}share of all stake-rounds")
-    for cause, count in Counter(cause_of(row) for row in rows if row["reach_m"] > USABLE_REACH_M).most_common():
-        click.echo(f"{cause:<16}{count / len(rows):.3f}")
+    click.echo(f"{'closed by':<22}share of all stake-rounds")
+    for cause, share in sorted(shares.items(), key=lambda each: -each[1]):
+        click.echo(f"{cause:<22}{share:.3f}  {CAUSES[cause]}")
 
 
 if __name__ == "__main__":

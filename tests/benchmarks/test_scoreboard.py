@@ -44,6 +44,6 @@ def test_every_board_names_grounds_that_exist():
 
 def test_why_records_the_budgets_and_names_what_closes_a_ground(tmp_path):
     result = CliRunner().invoke(why.main, ["four-corners", "--out", str(tmp_path / "budgets.parquet")])
-    assert result.exit_code == 0 and "no place" in result.output
+    assert result.exit_code == 0 and "unchecked_receivers" in result.output
     last = pq.read_table(tmp_path / "budgets.parquet").to_pylist()[-30:]
     assert any(row["basis"] == "mesh" and row["error_budget_m"]["particles"] > 0 for row in last)

@@ -22,7 +22,7 @@ def troubled(tmp_path):
     faults = [fault("silence", 60, 100, [1]), fault("crash", 5, 100, [2])]
     traffic = [(100.0, 4, 5000), (2000.0, 4, 4000), (4700.0, 4, 500), (4000.0, 5, 3600)]
     planted = Planted(tmp_path, stakes=10, rounds=80, faults=faults, traffic=traffic, planted_s={9: 9e9})
-    (run,) = planted.write(only(range(41, 81), [3], lambda i, _: disc(i, 6.0)))
+    (run,) = planted.write(only(range(41, 81), [3], lambda i, _: disc(i, 6.0)._replace(cause="lever")))
     with RecordWriter(run, "more") as writer:
         for t_s, stake, fill in ((9.0, "s4", 0.9), (10.0, "s4", 0.1), (11.0, "s5", 0.85), (12.0, "s6", 1.0)):
             writer.kept(t_s, stake, [], fill, {})
@@ -47,6 +47,15 @@ def test_status_gives_each_figure(troubled):
     text = ask(troubled)
     for words in ("88.9% usable now", "'s1': runs, but", "'s2': last published at 210 s", "lost about 's2'", "NEEDED"):
         assert words in text
+
+
+def test_status_names_the_cause_of_each_closed_region(troubled, monkeypatch):
+    found = ask(troubled, "--json")
+    assert found["closed_by"] == {"lever": 1}
+    assert [each["closed_by"] for each in found["stakes"][2:5]] == [None, "lever", None]
+    assert "1 like 's3': it lies beyond its GPS stakes" in ask(troubled)
+    monkeypatch.setattr(status, "MOST_STAKE_ROUNDS", 300)
+    assert ask(troubled, "--json")["closed_by"] == {"off": 1, "lever": 1}
 
 
 def test_a_stake_without_room_for_spares_needs_a_collection(troubled):

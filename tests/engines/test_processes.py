@@ -206,7 +206,7 @@ def test_ask_is_answered_by_the_stakes_own_process_with_a_row_of_the_record(live
     assert (reply.pop("basis"), reply.pop("error_budget_m")) == ("mesh", {"particles": 0.5})
     assert {name: reply[name] for name in reply.keys() - {"host", "pid"}} in estimates(live.run)["s3"]
     text = cli("ask", live.run, "s3", "--timeout", 60).output
-    assert "95% lobe" in text and "particles      0.50 m" in text
+    assert "95% lobe" in text and "its record does not say" in text and "particles      0.50 m" in text
 
 
 @pytest.mark.parametrize(

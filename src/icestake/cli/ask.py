@@ -6,6 +6,8 @@ import click
 
 from icestake.engines.host import client
 from icestake.errors import UserError
+from icestake.record.causes import CAUSES
+from icestake.stake.ports import USABLE_REACH_M
 
 DAY_S = 86400
 SHOWN_M = 0.05  # a smaller term of the error budget is left out of the text
@@ -46,6 +48,8 @@ def _as_text(answer: client.Message) -> str:
         shape = f"{lobe['a']:.2f} by {lobe['b']:.2f} m at {math.degrees(lobe['theta']):.0f} degrees"
         lines.append(f"95% lobe  {lobe['x']:.2f}, {lobe['y']:.2f}, semi-axes {shape}")
     terms = sorted(answer["error_budget_m"].items(), key=lambda term: -term[1])
+    why = CAUSES.get(answer.get("cause", ""), CAUSES[""])
+    lines.append(f"closed    because {why}" if reach_m > USABLE_REACH_M else f"usable    its largest doubt: {why}")
     lines.append(f"basis     {answer['basis']}")
     lines += [f"  {name.replace('_', ' '):<12}{size_m:7.2f} m" for name, size_m in terms if size_m >= SHOWN_M]
     return "\n".join(lines)

@@ -20,6 +20,7 @@ from icestake.field.zones.inspections import read_inspections
 from icestake.field.zones.vouched import SILENT_ROUNDS, is_silent
 from icestake.office.news import News
 from icestake.record.alarms import standing_alarms
+from icestake.record.causes import CAUSES
 from icestake.record.estimates import Estimates
 from icestake.record.office_parts import is_office
 from icestake.record.promises.budget import WINDOW_S
@@ -75,6 +76,7 @@ def read_status(runs: Sequence[Path], at: Time | None = None) -> Data:
     if run.drawn:
         columns |= {"mw": run.drawn.mw, "battery_days": np.maximum(run.drawn.empty_s - t_s, 0) / DAY_S}
     cells = zip(*(map(_finite, column[rows].tolist()) for column in columns.values()), strict=True)
+    causes = _causes(run, t_s, newest, usable, silent, bool(news))[rows].tolist()
     names, budget = np.array(run.ids, object), run.scenario.hardware.radio.budget_bytes_per_hour
     inspected, recorded = read_inspections(runs), read_hazards(runs)
     return {
@@ -89,6 +91,7 @@ def read_status(runs: Sequence[Path], at: Time | None = None) -> Data:
         "missing_hosts": run.machines.missing,
         "short_of_copies": _short_of_copies(run),
         "open_share": {"now": _mean(usable[rows]), "mean": mean_usable, "from_round": first_round},
+        "closed_by": dict(Counter(each for each in causes if each is not None).most_common()),
         "silent": names[rows[silent[rows]]].tolist(),
         "unable": names[is_unable].tolist(),
         "alarms": [alarm._asdict() for alarm in alarms],
@@ -119,7 +122,8 @@ def read_status(runs: Sequence[Path], at: Time | None = None) -> Data:
             "no_room_for_spares": [alarm.stake for alarm in alarms if alarm.kind == "spares"],
         },
         "stakes": [
-            {"id": name, **dict(zip(columns, row, strict=True))} for name, row in zip(names[rows], cells, strict=True)
+            {"id": name, **dict(zip(columns, row, strict=True)), "closed_by": cause}
+            for name, row, cause in zip(names[rows], cells, causes, strict=True)
         ],
     }
 
@@ -127,6 +131,18 @@ def read_status(runs: Sequence[Path], at: Time | None = None) -> Data:
 def count_unable(runs: Sequence[Path]) -> int:
     """The stakes whose radios allow no reading at all, however often they are collected."""
     return int(np.isinf(_fills(open_run(runs, tables=("uncollected",)))).sum())
+
+
+def _causes(
+    run: Run, t_s: float, newest: Estimates, usable: np.ndarray, silent: np.ndarray, is_from_office: bool
+) -> np.ndarray:
+    """Of each stake's closed region, as a key of `CAUSES`; None where it is usable."""
+    causes = np.full(len(run.ids), "silence" if is_from_office else "off", object)
+    is_running = is_from_office | (np.fmax(newest.t_s, newest.next_s) >= t_s - 2 * run.round_s)
+    causes[newest.stake[is_running]] = np.array(list(CAUSES), object)[newest.cause[is_running]]
+    causes[silent & (causes == "")] = "silence"
+    causes[usable] = None
+    return causes
 
 
 def _short_of_copies(run: Run) -> list[int]:
@@ -235,6 +251,7 @@ def _rows(status: Data) -> Iterator[tuple[str, str]]:
         )
     else:
         yield "", "by the stakes' own regions; `icestake check` holds those against the truth"
+    yield from _closed(status["closed_by"], stakes)
     why = "whose report is overdue, or whose gateway is quiet"
     why = why if status["office"] else f"with no evidence for {SILENT_ROUNDS} rounds"
     silent = sorted((each for each in stakes if each["silent"]), key=lambda each: -(each["age_s"] or math.inf))
@@ -266,6 +283,13 @@ def _rows(status: Data) -> Iterator[tuple[str, str]]:
         yield from _batteries(status["batteries"]["flat"], stakes)
     if len(status["unable"]) < len(stakes):
         yield from _collection(status["collection"], stakes)
+
+
+def _closed(counts: dict[str, int], stakes: list[Data]) -> Iterator[tuple[str, str]]:
+    yield "closed", f"{sum(counts.values()):,} stakes" if counts else "none"
+    examples = {each["closed_by"]: each["id"] for each in reversed(stakes)}
+    for cause, count in counts.items():
+        yield "", f"  {count:,} like {examples[cause]!r}: {CAUSES[cause]}"
 
 
 def _when(t_s: float, status: Data) -> str:

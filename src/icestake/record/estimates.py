@@ -10,7 +10,7 @@ from icestake.stake.ports import LEAST_GROWTH, USABLE_REACH_M
 
 _COLUMNS: tuple[str, ...]
 _COLUMNS = ("stake", "t_s", "epoch", "age_s", "x", "y", "vx", "vy", "growth_m_per_s", "slack_m", "lobes")
-_COLUMNS += ("next_s", "slept_s")
+_COLUMNS += ("next_s", "slept_s", "cause")
 
 
 @dataclass(frozen=True)
@@ -33,16 +33,19 @@ class Estimates:
     bound_m_per_s: float = np.inf  # the speed bound. Without it, slack is ignored and regions grow wider
     next_s: np.ndarray = field(default_factory=lambda: np.empty(0))  # NaN if the next row was due in the next round
     slept_s: np.ndarray = field(default_factory=lambda: np.empty(0))  # by choice, of the time that it has been carried
+    cause: np.ndarray = field(default_factory=lambda: np.empty(0, np.int8))  # places in `causes.CAUSES`
 
     def __post_init__(self) -> None:
         if len(self.stake) and not len(self.next_s):
             object.__setattr__(self, "next_s", np.full(len(self.stake), np.nan))
         if len(self.stake) and not len(self.slept_s):
             object.__setattr__(self, "slept_s", np.zeros(len(self.stake)))
+        if not len(self.cause):
+            object.__setattr__(self, "cause", np.zeros(len(self.stake), np.int8))
 
     @staticmethod
     def empty(names: Sequence[str]) -> "Estimates":
-        whole = {"stake", "epoch", "lobes"}
+        whole = {"stake", "epoch", "lobes", "cause"}
         columns = {name: np.empty(0, np.int64 if name in whole else np.float64) for name in _COLUMNS}
         return Estimates(names, ellipses=np.empty((0, 5)), bound_m_per_s=np.inf, **columns)
 

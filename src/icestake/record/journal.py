@@ -29,7 +29,7 @@ from icestake.storage import parquet
 FOLDER = "journal"
 MAGIC = b"icewal"
 # 1 had no count, first_s and last_s in acks; the entries of 1 and 2 do not say how much was synced, nor the start of 3
-VERSION = 5  # 4 had no slack_m and next_s in estimates
+VERSION = 6  # 4 had no slack_m and next_s in estimates, and 5 no cause
 DAMAGED = ".damaged"
 _ENTRY = struct.Struct("<II")  # length and CRC-32 of what follows: a line of JSON, then the raw numbers
 _HEAD = re.compile(rb'\["(?:%b)", \[[^\n]*\n' % "|".join(SCHEMAS).encode())
@@ -129,6 +129,8 @@ def replay(path: Path) -> dict[str, Rows]:
     if (estimates := tables.get("estimates")) and len(old := estimates.floats) == 7 * len(estimates.ints):  # up to 4
         filled = ((*old[at : at + 7], 0.0, math.nan) for at in range(0, len(old), 7))
         estimates.floats = array("d", [number for row in filled for number in row])
+    if estimates and len(estimates.texts) == len(estimates.ints):  # up to 5
+        estimates.texts = [text for stake in estimates.texts for text in (stake, "")]
     return tables
 
 

@@ -16,6 +16,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from icestake.errors import UserError
+from icestake.record.causes import CAUSES
 from icestake.record.estimates import Estimates
 from icestake.record.journal import journals, replay
 from icestake.record.office_parts import LIST_FILE
@@ -263,7 +264,8 @@ class Record:
             stake=self.places(table["stake"]),
             lobes=region.value_lengths().fill_null(0).to_numpy().astype(np.int64),
             ellipses=np.column_stack([flat.field(part.name).to_numpy(zero_copy_only=False) for part in ELLIPSE]),
-            **{name: table[name].to_numpy() for name in table.column_names if name not in ("stake", "region")},
+            cause=pc.index_in(table["cause"], pa.array(list(CAUSES))).fill_null(0).to_numpy().astype(np.int8),
+            **{name: table[name].to_numpy() for name in table.column_names if name not in ("stake", "region", "cause")},
         )
 
 

@@ -27,6 +27,7 @@ SCHEMAS = {
             ("region", pa.list_(ELLIPSE)),
             ("slack_m", pa.float64()),
             ("next_s", pa.float64()),  # null if the stake will publish in the next round
+            ("cause", pa.string()),
         ]
     ),
     "traffic": pa.schema([_TIME, _STAKE, ("bytes", pa.int64())]),
@@ -47,7 +48,7 @@ SCHEMAS = {
     "faults": pa.schema([("fault", pa.int64()), _STAKE]),
 }
 # For a record without these columns.
-DEFAULTS = {"count": 1, "first_s": math.nan, "last_s": math.nan, "slack_m": 0.0, "next_s": None}
+DEFAULTS = {"count": 1, "first_s": math.nan, "last_s": math.nan, "slack_m": 0.0, "next_s": None, "cause": ""}
 
 
 @dataclass
@@ -109,7 +110,7 @@ def write_part(path: Path, table: pa.Table, footer: dict[str, str] | None = None
     with parquet.writing(
         path,
         table.schema,
-        use_dictionary=["stake", "a", "b", "bytes", "fault", "epoch", "count"],
+        use_dictionary=["stake", "a", "b", "bytes", "fault", "epoch", "count", "cause"],
         use_byte_stream_split=floats,
         write_statistics=["t_s"],
         store_schema=False,

@@ -52,7 +52,7 @@ class RecordWriter:
         rows = self._rows["estimates"]
         rows.ints.append(estimate.epoch)
         rows.floats.fromlist([t_s, *estimate[1:7], estimate.slack_m, next_s])
-        rows.texts.append(stake)
+        rows.texts += (stake, estimate.cause)
         rows.lobes.append(len(estimate.region))
         for ellipse in estimate.region:
             rows.ellipses.extend(ellipse)

@@ -232,6 +232,7 @@ class Estimate(NamedTuple):
     growth_m_per_s: float
     region: tuple[Ellipse, ...]
     slack_m: float = 0.0  # growth that the region holds already
+    cause: str = ""  # what does most to size the region. Reports to the office do not say
 
     def grown_m(self, dt_s: float, bound_m_per_s: float) -> float:
         """What each semi-axis gains in `dt_s`."""
@@ -240,17 +241,17 @@ class Estimate(NamedTuple):
 
     def carried(self, dt_s: float, bound_m_per_s: float, more_m: float = 0.0) -> "Estimate":
         """As it stands `dt_s` later. `more_m` is added to each semi-axis, and taken from the slack as well."""
-        epoch, age_s, x, y, vx, vy, growth, lobes, slack_m = self
+        epoch, age_s, x, y, vx, vy, growth, lobes, slack_m, cause = self
         dx, dy, grown_m = vx * dt_s, vy * dt_s, self.grown_m(dt_s, bound_m_per_s)
         slack_m, grown_m = max(slack_m - (growth * dt_s - grown_m) - more_m, 0.0), grown_m + more_m
         region = tuple([Ellipse(u + dx, v + dy, a + grown_m, b + grown_m, theta) for u, v, a, b, theta in lobes])
-        return Estimate(epoch, age_s + dt_s, x + dx, y + dy, vx, vy, growth, region, slack_m)
+        return Estimate(epoch, age_s + dt_s, x + dx, y + dy, vx, vy, growth, region, slack_m, cause)
 
     def as_row(self) -> dict[str, object]:
-        """The columns of estimates/, as plain numbers."""
-        numbers = {name: float(value) for name, value in self._asdict().items() if name != "region"}
+        """The columns of estimates/, as plain values."""
+        numbers = {name: float(value) for name, value in self._asdict().items() if name not in ("region", "cause")}
         region = [dict(zip(Ellipse._fields, map(float, lobe), strict=True)) for lobe in self.region]
-        return {**numbers, "epoch": int(self.epoch), "region": region}
+        return {**numbers, "epoch": int(self.epoch), "region": region, "cause": self.cause}
 
 
 def reach_m(estimate: Estimate) -> float:

@@ -30,7 +30,8 @@ class Stake:
     A new life begins when the neighbours' time replaces the stake's own, or the stake finds that it was moved.
 
     `config.without` lets benchmarks switch off "particles" (the neighbours' messages), "alignment" (the particles'
-    spread, for the variance of textbook belief propagation), "modes", "widening", "censoring" or "map".
+    spread, for the variance of textbook belief propagation), "modes", "widening", "censoring" or "map", and any
+    of `publish.monitors.MONITORS`.
     """
 
     def __init__(self, config: StakeConfig, disk: Disk, now_s: float) -> None:

@@ -8,20 +8,23 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from icestake.record.causes import CAUSES
+from icestake.stake.bp.error_budget import DOUBTS, ErrorBudget
 from icestake.stake.core.gaussian import Gaussian
 from icestake.stake.gnss.beacons import MAX_BEACONS, PATH
 from icestake.stake.gnss.receiver import Track
 from icestake.stake.gnss.verdict import SOUND
 from icestake.stake.model import model_of
 from icestake.stake.ports import DAY_S, TerrainSheet
-from icestake.stake.publish.region import CUT_OFF_ROUNDS, FIRM_ROUNDS, HINGE_RADIUS, TWIN_RADIUS, Publisher
+from icestake.stake.publish.monitors import FIRM_ROUNDS, HINGE_RADIUS, MONITORS, TWIN_RADIUS
+from icestake.stake.publish.publisher import CUT_OFF_ROUNDS, Publisher
 from icestake.stake.publish.slack import BESIDE_BIAS, RISK, bias_m, radius, tilt_m
 from tests.stake.net import MODEL, SHEET
 
 LARGE = model_of(SHEET, (-9e4, -9e4, 9e4, 9e4), 60.0)
 
 
-def publisher(modes, model=MODEL, mirrored=False, behind_neck=False, fixed_s=math.inf):
+def publisher(modes, model=MODEL, mirrored=False, behind_neck=False, fixed_s=math.inf, without=()):
     belief = SimpleNamespace(modes=modes, mirrored=mirrored, confirmed=not mirrored, reseated=0, lobes=[])
     belief.age, belief.links = FIRM_ROUNDS, 3
     beacons = SimpleNamespace(
@@ -41,7 +44,7 @@ def publisher(modes, model=MODEL, mirrored=False, behind_neck=False, fixed_s=mat
     anchors.frame, anchors.images = SimpleNamespace(may_be_mixed=False, is_wary=False), [Gaussian(0j, 0.0, 0j)]
     anchors.neck = SimpleNamespace(offset_m=0.0, play_m=lambda images: 0.0, is_free=False)
     slip = SimpleNamespace(ranged_s=None, m2=0.0, resume=lambda evidence_s: None)
-    return Publisher(belief, slip, anchors, model, 0.0, frozenset()), slip
+    return Publisher(belief, slip, anchors, model, 0.0, frozenset(without)), slip
 
 
 def lone(width_m, freedom=20.0, bound_m=0.0):
@@ -50,6 +53,7 @@ def lone(width_m, freedom=20.0, bound_m=0.0):
         assessed_s=math.inf,
         world=world,
         width_m=width_m,
+        budget=ErrorBudget(width_m**2),
         freedom=freedom,
         bound_m=bound_m,
         behind=0j,
@@ -155,7 +159,7 @@ def test_a_silent_stake_outgrows_the_bound_until_fixes_have_shown_the_speed_but_
     each._anchors.beacons.held.clear()
     estimates = [each.publish(3600.0 * hour, heard=not hour) for hour in range(60 * 24)]
     assert estimates[2].growth_m_per_s * DAY_S == pytest.approx(50, rel=0.01)
-    each.forget()
+    each.forget("moved")
     assert estimates[-1].region[0].a + abs(MODEL.centre) < each.publish(60 * DAY_S, False).region[0].a
 
 
@@ -221,3 +225,38 @@ def test_a_district_of_a_large_survey_holds_the_bias_of_a_small_one():
 def test_the_worst_motion_leaves_a_region_a_one_sided_95_percent(model, width_m):
     estimate = publisher([lone(width_m, 40.0)], model)[0].publish(0.0, True)
     assert estimate.region[0].b - estimate.slack_m > 1.75 * width_m
+
+
+TROUBLES = {
+    "lever": lambda each, mode: vars(mode).update(vars(lone(3.0)), budget=ErrorBudget(2.0, lever=7.0)),
+    "worst_fault": lambda each, mode: setattr(mode, "bound_m", 20.0),
+    "unexcluded": lambda each, mode: setattr(each._anchors, "unexcluded_m", lambda now_s: 20.0),
+    "dispute": lambda each, mode: setattr(each._anchors.disputes, "offset_m", 9.0),
+    "neck": lambda each, mode: setattr(each._anchors.neck, "play_m", lambda images: 12.0),
+    "obstacle": lambda each, mode: setattr(each._anchors.neck, "is_free", True),
+    "new_place": lambda each, mode: setattr(each._belief, "age", 0),
+    "unchecked_receivers": lambda each, mode: setattr(each._anchors, "is_vouched", lambda now_s: False),
+}
+
+
+@pytest.mark.parametrize("cause", TROUBLES)
+def test_a_closed_region_names_its_cause_and_opens_without_that_monitor(cause):
+    estimates = []
+    for without in ((), (cause,)):
+        each = publisher([mode := lone(0.5)], without=without)[0]
+        TROUBLES[cause](each, mode)
+        estimates.append(each.publish(0.0, True))
+    assert estimates[0].cause == cause and estimates[0].region[0].a > 5
+    assert (estimates[1].region[0].a < 5) == (cause not in DOUBTS)  # the error model leaves those out
+
+
+def test_a_region_that_has_grown_names_the_reason_for_its_growth():
+    each, slip = publisher([lone(0.5)])
+    assert [each.publish(t_s, not t_s).cause for t_s in (0.0, 60.0, DAY_S)] == ["bias", "bias", "silence"]
+    each.publish(DAY_S + 60.0, True)
+    slip.ranged_s = DAY_S
+    assert each.publish(2 * DAY_S, True).cause == "unranged"
+
+
+def test_every_monitor_has_its_words():
+    assert {*MONITORS, *ErrorBudget._fields} < CAUSES.keys()

@@ -49,7 +49,7 @@ class Belief:
         self._tie, self._lead = Tie(neighbours, anchors, self._datum, model), Extrapolation()
         self.meshes = Meshes(neighbours, anchors, self._datum, outbox, model)
         self.choice = Choice(neighbours, anchors, self._messages, self._datum, self.meshes, model, without, saved)
-        self.errors = ErrorModel(neighbours, anchors, self.choice, model)
+        self.errors = ErrorModel(neighbours, anchors, self.choice, model, without)
         self.misfit = 1.0  # how much worse than predicted the links around here fit
         self._now_s = 0.0
         self._correction = Correction()  # the last one

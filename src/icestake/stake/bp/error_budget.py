@@ -19,3 +19,9 @@ class ErrorBudget(NamedTuple):
     lag: float = 0.0  # the mesh trails ice that shears
     bend: float = 0.0  # a strip's links cannot show a long bend
     detachment: float = 0.0  # the stake's block may be rifting away from the anchors
+
+    def without(self, names: frozenset[str]) -> "ErrorBudget":
+        return self._replace(**dict.fromkeys(names.intersection(DOUBTS), 0.0)) if names else self
+
+
+DOUBTS = ErrorBudget._fields[2:]  # the terms that a monitor adds to the belief's own spread

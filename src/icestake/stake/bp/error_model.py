@@ -49,7 +49,10 @@ RAISE, CLEAR, ALARM_ROUNDS = 0.99, 0.5, 5  # probabilities of a faulty radio, an
 
 
 class ErrorModel:
-    def __init__(self, neighbours: Neighbours, anchors: Anchors, choice: Choice, model: Model) -> None:
+    def __init__(
+        self, neighbours: Neighbours, anchors: Anchors, choice: Choice, model: Model, without: frozenset[str]
+    ) -> None:
+        self._without = without
         self._neighbours, self._anchors, self._choice, self._model = neighbours, anchors, choice, model
         self.slip, self.lag = Slip(neighbours, model), Lag(neighbours, model)
         self._doubt_m2, self._first = 0.0, True
@@ -149,9 +152,9 @@ class ErrorModel:
             long_radios=anchors.frame.stretch.error_m2,
             slip=self.slip.unmended_m2(position, anchors.images[0]) if choice.confirmed else self.slip.m2,
             lag=self.lag.m2,
-        )
+        ).without(self._without)
         mode.world = Gaussian(position, sum(budget), budget.particles * shape_of(v, b))
-        if choice.confirmed and anchors.frame.bends and anchors.receiver is None:
+        if choice.confirmed and anchors.frame.bends and anchors.receiver is None and "bend" not in self._without:
             mode.world = with_bend(mode.world, sampled, anchors.images[0], anchors.beacons.span_m / model.range_m)
             budget = budget._replace(bend=mode.world.v - sum(budget))
         mode.budget, mode.behind = budget, self.lag.behind
@@ -187,7 +190,9 @@ class ErrorModel:
         if mode is self._choice.modes[0]:
             sampled_m = sampled.major_m if self._anchors.receiver is None else 0.0
             self._parting.take(now_s, mode.width_m, sampled_m, self.lag.outrun_m, self._anchors.are_stale(now_s))
-        if (short_m2 := self._parting.least_m(now_s) ** 2 - mode.width_m**2) > 0.0:
+        if (
+            short_m2 := self._parting.least_m(now_s) ** 2 - mode.width_m**2
+        ) > 0.0 and "detachment" not in self._without:
             mode.world = mode.world._replace(v=mode.world.v + short_m2)
             mode.width_m, mode.budget = mode.world.major_m, mode.budget._replace(detachment=short_m2)
 

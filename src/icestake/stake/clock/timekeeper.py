@@ -305,7 +305,8 @@ class Timekeeper:
             # A slow timer spends slack too slowly. What is taken from it must come back as growth when it runs out.
             spent_m, age_s = min(0.5 * more_m, estimate.slack_m), estimate.age_s + self._doubt_s + drifted_s
             wider = estimate.carried(0.0, 0.0, more_m - spent_m)
-            estimate = wider._replace(age_s=age_s, slack_m=estimate.slack_m - spent_m)
+            cause = "clock" if 3 * more_m > estimate.region[0].a else estimate.cause
+            estimate = wider._replace(age_s=age_s, slack_m=estimate.slack_m - spent_m, cause=cause)
         epoch = math.floor(max(self._least_epoch, self._epoch_from_s + self._timer_s))
         return estimate if epoch == estimate.epoch else estimate._replace(epoch=epoch)
 

@@ -24,7 +24,7 @@ from icestake.stake.ledger.disk import Disk
 from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS, Ledger
 from icestake.stake.model import Model
 from icestake.stake.ports import Estimate, Fix
-from icestake.stake.publish.region import Publisher
+from icestake.stake.publish.publisher import Publisher
 from icestake.stake.radio.neighbours import Neighbours
 from icestake.stake.radio.outbox import Outbox
 
@@ -46,9 +46,9 @@ class Locator:
         move: Move | None,
     ) -> None:
         self._neighbours, self._anchors, self._ledger, self._alarms = neighbours, anchors, ledger, alarms
-        self._disk, self._model, self._address = disk, model, neighbours.address
+        self._disk, self._model, self._address, self._without = disk, model, neighbours.address, without
         self.placed_round = 0  # the last in which it had a place
-        self._is_doubted = False  # its place, in this wake
+        self._doubt = ""  # of its place, in this wake
         self._kept_dispute = KeptDispute(anchors.disputes, disk, model)
         self._receiver_alarm = ReceiverAlarm(anchors.station, disk, now_s, move is not None)
         alarms.set(self._address, "gps", self._receiver_alarm.raised)
@@ -109,16 +109,17 @@ class Locator:
         self.censor.offer()
         if is_adrift := self.isolation.may_be_adrift(now_s):
             self.displacement.note_adrift()
-        self._is_doubted = self.displacement.is_refuted() or self.displacement.is_suspect or is_adrift
-        if self._is_doubted:
-            self.publisher.forget()
+        found = {"moved": self.displacement.is_refuted() or self.displacement.is_suspect, "adrift": is_adrift}
+        self._doubt = next((name for name, holds in found.items() if holds and name not in self._without), "")
+        if self._doubt:
+            self.publisher.forget(self._doubt)
 
     def publish(self, now_s: float, has_heard: bool, is_unheard: bool) -> Estimate:
         neighbours, publisher = self._neighbours, self.publisher
         self.censor.settle(is_unheard)
         # A later life starts from the survey's circle, even if frames were waiting for its first wake.
         reborn = neighbours.round == 1 and now_s >= FIRST_BOOT_ROUNDS * self._model.round_s
-        estimate = publisher.publish(now_s, has_heard and not (reborn or self._is_doubted))
+        estimate = publisher.publish(now_s, has_heard and not (reborn or self._doubt))
         self._anchors.station.tilted_m = publisher.tilt_m
         believed = estimate._replace(region=withheld) if (withheld := publisher.withheld) else estimate
         self.displacement.compare_place(now_s, believed, self._anchors.own_fix)
