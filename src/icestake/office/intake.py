@@ -24,9 +24,7 @@ _RECEIVED = pa.field("received_s", pa.float64())  # null unless it came by a gat
 _GATEWAY = pa.field("gateway", pa.string())
 _SERIAL = pa.field("serial", pa.int64())  # of a stake's newest news. Null in an estimate that vouches for nothing
 _ITEM = ("of_s", pa.float64()), ("about", pa.string()), ("kind", pa.string())
-_REPORTED = [
-    column for column in SCHEMAS["estimates"] if column.name not in ("next_s", "cause")
-]  # reports have neither
+_REPORTED = [each for each in SCHEMAS["estimates"] if each.name not in ("next_s", "cause")]  # reports have neither
 TABLES = {
     "reported": SCHEMAS["alarms"].append(_RECEIVED),
     "acks": SCHEMAS["acks"].append(_RECEIVED),

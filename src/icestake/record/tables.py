@@ -48,7 +48,7 @@ SCHEMAS = {
     "faults": pa.schema([("fault", pa.int64()), _STAKE]),
 }
 # For a record without these columns.
-DEFAULTS = {"count": 1, "first_s": math.nan, "last_s": math.nan, "slack_m": 0.0, "next_s": None, "cause": ""}
+DEFAULTS = {"count": 1, "first_s": math.nan, "last_s": math.nan, "slack_m": 0.0, "next_s": None, "cause": None}
 
 
 @dataclass
