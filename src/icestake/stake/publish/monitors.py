@@ -25,8 +25,9 @@ FIX_FREEDOM = 15.0  # of a receiver's own track
 OWN_FIX = 0.8  # a GPS stake publishes its own track if that is this much sharper than its place in the mesh
 
 # What `StakeConfig.without` can switch off. The last five act in `Publisher` and `Locator`.
-MONITORS = (*DOUBTS, "bias", "worst_fault", "weak_joint", "tilt", "neck", "unexcluded", "dispute", "obstacle")
-MONITORS += ("mixed_links", "new_place", "unchecked_receivers", "unranged", "moved_group", "moved", "adrift")
+MONITORS: tuple[str, ...] = (*DOUBTS, "bias", "worst_fault", "weak_joint", "tilt", "neck", "unexcluded", "dispute")
+MONITORS += ("obstacle", "mixed_links", "new_place")
+MONITORS += ("unchecked_receivers", "unranged", "moved_group", "moved", "adrift")
 
 
 class Drawn(NamedTuple):
