@@ -1,6 +1,6 @@
 """What each stake's own links rule out on rough ice: `python -m benchmarks.gaps.by_radio`.
 
-No stakes run. The links' true changes, with noise, go through the rules by which a stake bars them on handhelds.
+No stakes run. The links' true changes, with noise, go through the rules by which a stake doubts them.
 """
 
 import tempfile
@@ -10,17 +10,17 @@ from pathlib import Path
 import click
 import numpy as np
 import shapely
-from scipy.spatial import cKDTree
+from scipy.spatial import Delaunay, cKDTree
 
 from benchmarks.gaps.rough import Trial, wide_parts
 from benchmarks.staged_seasons import draw
-from icestake.stake.integrity.gaps.cracks import WIDE_M
+from icestake.stake.integrity.gaps.cracks import GROWN_M, WIDE_M
 from icestake.stake.integrity.gaps.opening import FEWEST_LINKS, RANGE_CELLS, crack, is_sharp, uneven
 from icestake.stake.ports import DAY_S
 from icestake.stake.radio.neighbours import MAX_PEERS
 from icestake.world.scenario import load_scenario
 
-_STAKES, _RANGE_M, _WIDTH_M, _NOISE_M = 600, 90.0, 2.0, 0.13
+_STAKES, _RANGE_M, _NOISE_M, _SIDE_M = 600, 90.0, 0.08, 1.15 * 90.0
 _KINDS = ("sound", 0), ("single", 0), ("single", 4), ("field", 0)  # with their slip, in widths
 
 
@@ -38,12 +38,20 @@ def _barred(first: np.ndarray, last: np.ndarray, span_s: float) -> tuple[list[co
         across = crack(*fit) if len(peers) >= FEWEST_LINKS else np.zeros(len(peers), bool)
         across &= across.any() and is_sharp(*fit, 0)
         by_line += list(last[own] + links[across] / 2)
-        by_any += list(last[own] + links[across | uneven(offsets, np.abs(links), changes_m, spans_s)] / 2)
+        by_any += list(last[own] + links[across | uneven(offsets, np.abs(links), changes_m, spans_s, GROWN_M)] / 2)
     return by_line, by_any
 
 
 def _is_under(middles: list[complex], places: np.ndarray) -> np.ndarray:
     return np.abs(places[:, None] - np.array(middles, complex)).min(axis=1, initial=np.inf) <= _RANGE_M / 2
+
+
+def _is_among(stakes: np.ndarray, places: np.ndarray) -> np.ndarray:
+    """In a triangle of stakes whose sides are short enough for its ground to be shown at all."""
+    mesh = Delaunay(np.c_[stakes.real, stakes.imag])
+    corners = stakes[mesh.simplices[found := mesh.find_simplex(np.c_[places.real, places.imag])]]
+    sides_m = np.sort(np.abs(corners - np.roll(corners, 1, axis=1)))
+    return (found >= 0) & (sides_m[:, 1] <= _RANGE_M) & (sides_m[:, 2] <= _SIDE_M)
 
 
 def _score(trial: Trial, slip: float) -> np.ndarray:
@@ -53,7 +61,8 @@ def _score(trial: Trial, slip: float) -> np.ndarray:
     with tempfile.TemporaryDirectory() as folder:
         scenario = load_scenario(season.write(Path(folder)))
     first, last = (scenario.ice.positions(t_s) @ (1, 1j) for t_s in (0.0, trial.day * DAY_S))
-    gaps = [shapely.get_coordinates(each) @ (1, 1j) for each in wide_parts(scenario, _WIDTH_M, trial.day * DAY_S)]
+    gaps = [shapely.get_coordinates(each) @ (1, 1j) for each in wide_parts(scenario, trial.width_m, trial.day * DAY_S)]
+    gaps = [among for gap in gaps if len(among := gap[_is_among(last, gap)])]
     return np.array(
         [
             (sum(not _is_under(middles, gap).all() for gap in gaps), len(gaps), _is_under(middles, last).mean())
@@ -67,9 +76,10 @@ def _score(trial: Trial, slip: float) -> np.ndarray:
 @click.option("--seeds", default=3, show_default=True)
 @click.option("--day", "days", multiple=True, default=(30, 60, 119), show_default=True)
 @click.option("--data", type=click.Path(exists=True, path_type=Path), help="A glacier's outline.geojson and field.csv.")
-def main(seed: int, seeds: int, days: tuple[int, ...], data: Path | None) -> None:
+@click.option("--width", "width_m", default=2.0, show_default=True, help="Of the gaps, in metres.")
+def main(seed: int, seeds: int, width_m: float, days: tuple[int, ...], data: Path | None) -> None:
     for day, (kind, slip) in product(days, _KINDS):
-        trials = (Trial(kind, day, each, _WIDTH_M * (kind != "sound"), data) for each in range(seed, seed + seeds))
+        trials = (Trial(kind, day, each, width_m * (kind != "sound"), data) for each in range(seed, seed + seeds))
         (line_open, gaps, line_share), (any_open, _, any_share) = sum(_score(each, slip) for each in trials)
         gapped = f"{any_open:.0f} of {gaps:.0f} gaps are partly clear ({line_open:.0f} by lines alone)"
         sound = f"{any_share / seeds:.0%} of the stakes are under bars ({line_share / seeds:.0%} by lines alone)"

@@ -34,6 +34,7 @@ from icestake.files import STARTING_FILE, marked
     metavar="HOST[:PORT]",
     help="This machine's, if it takes the listed one's place: see `icestake replace`.",
 )
+@click.option("--planted", is_flag=True, help="For a first launch that is late: these stakes have never run.")
 @click.option("--seed", type=int, help="Replaces the scenario's seed.")
 def command(
     scenario: str,
@@ -46,6 +47,7 @@ def command(
     secret: Path | None,
     insecure: bool,
     address: str | None,
+    planted: bool,
     seed: int | None,
 ) -> None:
     """Run one machine's share of the stakes.
@@ -83,5 +85,6 @@ def command(
             address=own,
             insecure=insecure,
             spares=spares,
+            is_planted=planted,
         )
     click.echo(f"Host {index} has finished. Give {out} to `icestake check` with the other hosts' folders.")

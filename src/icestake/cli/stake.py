@@ -28,7 +28,7 @@ def _print_unit(context: click.Context, _: click.Parameter, is_asked: bool) -> N
 @click.option("--status", is_flag=True, help="Show the running stake's estimate, alarms and devices.")
 @click.option("--readings", type=click.Path(dir_okay=False, path_type=Path), help="Copy all its readings to this CSV.")
 @click.option("--collect", type=click.Path(file_okay=False, path_type=Path), help="Collect its new readings to here.")
-@click.option("--planted", is_flag=True, help="Before its first start: tell it that it has just been planted.")
+@click.option("--planted", is_flag=True, help="Before its first start: tell it that it is new in the ice.")
 @click.option("--write", metavar="ID", help="Write CONFIG.toml for this stake of --scenario.")
 @click.option("--scenario", metavar="SCENARIO", help="The survey. It also turns neighbours' addresses into ids.")
 @click.option("--radio", metavar="PORT", help="With --write: a serial port, or udp://HOST:PORT.")
@@ -75,8 +75,12 @@ def command(
     elif planted:
         from icestake.engines.device.planting import give_word
 
-        give_word(config)
-        click.echo("It takes a head start if you start it before this computer restarts.")
+        why = give_word(config)
+        click.echo(f"Stake {config.told.id!r} will take its empty disk for a new one, and not for a wiped one.")
+        if why:
+            click.echo(f"It takes no head start: {why}.")
+        else:
+            click.echo("It takes a head start if you start it before this computer restarts.")
     elif readings:
         from icestake.engines.device import collection
 

@@ -96,6 +96,7 @@ def run_host(
     address: Address | None = None,
     insecure: bool = False,
     spares: Sequence[Address] = (),
+    is_planted: bool = False,
 ) -> None:
     """Runs one machine's share by the wall clock, from the Unix time `start_at`.
 
@@ -129,7 +130,7 @@ def run_host(
         )
     share = replace(share, secret=read_secret(secret) if secret else b"", address=address, spares=spares)
     if not is_spare:
-        _run(share)
+        _run(replace(share, is_planted=is_planted))
     elif (place := _stand_by(share)) is not None:
         _run(replace(share, index=place))
 

@@ -12,7 +12,9 @@ import numpy as np
 
 from icestake.engines.air.ports import LOOPBACK, RadioPort, SensorPort
 from icestake.engines.air.server import AirServer, Kit, Team
+from icestake.engines.device.config import load_config
 from icestake.engines.device.mark import MarkTable
+from icestake.engines.device.planting import give_word
 from icestake.errors import UserError
 from icestake.field.survey import time_text
 from icestake.fleet.folder_names import folder_name
@@ -89,6 +91,8 @@ def _write(scenario: Scenario, out: Path, speedup: float, radios: list[RadioPort
     start = datetime.fromtimestamp(math.ceil(time.time()) + LEAD_S, UTC)
     with new_fleet(scenario, out, start) as fleet:
         fleet.write_stakes(devices_of)
+        for name in scenario.stakes.ids:  # as a crew would, since a slow machine starts them late
+            give_word(load_config(fleet.folder / folder_name(name, scenario) / STAKE_FILE))
         mark_fleet(fleet.folder, _marks(fleet.scenario, start), scenario.name)
         for row, table in enumerate(scenario.handhelds, len(scenario.stakes)):
             fleet.write_handheld(table.id, devices_of(row), name := folder_name(table.id, scenario))

@@ -100,7 +100,7 @@ class Incarnation:
         new_until_s = new_disk_until_s(disk, blank_s := restarted_s if ledger.evidence_s is None else None)
         if clock.timer_s and not (move or ledger.recall(1)):  # it booted without readings, and at another time
             blank_s = now_s
-        wipe = None if config.just_planted else blank_s, not config.head_start
+        wipe = blank_s, config.just_planted or config.is_new
         past = new_until_s, self._failure_detector.unheard, move is not None, *wipe
         self._mapper = Mapper(neighbours, alarms, budget, disk, model, seed, "map" not in without, *past)
         if timetable and takes_turns(model):

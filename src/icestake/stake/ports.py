@@ -152,6 +152,7 @@ class StakeConfig:
     is_gateway: bool = False  # it has an uplink to the office
     head_start: bool = True  # its budget may run ahead after its planting, so a later life may have to repay that
     just_planted: bool = False  # told at one boot alone: it has sent nothing for an hour
+    is_new: bool = False  # likewise: no earlier life has ranged from its place. `just_planted` implies it
     # It believes only receipts that the office has sealed with this. Empty: nobody can forge any, as in a run.
     receipt_key: bytes | None = b""  # None: anybody can, so no receipt makes it let go of a reading
     mark: Mark | None = None

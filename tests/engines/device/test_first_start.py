@@ -67,6 +67,19 @@ def test_a_card_that_replaces_one_which_ran_within_the_hour_cannot_be_given_the_
     assert boot(9e5) == RUSH_S
 
 
+def test_a_stake_without_a_head_start_is_told_once_that_it_is_new(path, boot, monkeypatch, caplog):
+    path.write_text(SAFE + CONFIG)
+    told = []
+    monkeypatch.setattr(Stake, "__init__", lambda _, config, *rest: told.append(config.is_new))
+    monkeypatch.setattr(Stake, "clock", SimpleNamespace(budget_s=0), raising=False)
+    assert icestake(path, "--planted").exit_code == 0
+    boot(9e5)
+    assert "counts as wiped" not in caplog.text
+    shutil.rmtree(path.parent / "data")
+    boot(9e5)
+    assert told == [True, False] and "counts as wiped" in caplog.text
+
+
 @pytest.mark.parametrize(("clock_s", "budget_s"), [(-3700.0, 0), (-3500.0, RUSH_S)])
 def test_an_hour_of_waiting_for_the_start_is_as_good(boot, clock_s, budget_s):
     assert boot(clock_s) == budget_s

@@ -240,7 +240,6 @@ def test_a_handheld_that_is_switched_on_after_both_banks_were_wiped_bars_the_gap
     Glacier(tmp_path, 5, [move([3, 0], hour=1), crash(2, "empty", BANKS), *others], on_h=3).assert_barred_from(3)
 
 
-@pytest.mark.usefixtures("never_told_of_planting")
 def test_a_gap_stays_barred_for_new_handhelds_if_both_banks_and_all_their_neighbours_were_wiped(tmp_path):
     """Only stakes over two ranges east of it keep their disks. New disks are marked for a day."""
     faults = [move([3, 0], hour=8), crash(20, "empty", {"box": [-99, -99, 400, 999]})]

@@ -26,10 +26,9 @@ def test_a_new_handheld_is_told_of_a_wiped_districts_gap_before_it_is_shown_that
     assert not any(clear.intersection(LINE).length for clear in shown)
 
 
-def test_a_gap_whose_district_was_wiped_in_the_surveys_first_hour_is_not_shown_as_clear(tmp_path, request):
+def test_a_gap_whose_district_was_wiped_in_the_surveys_first_hour_is_not_shown_as_clear(tmp_path):
     shown = wiped_district(tmp_path, 0.55, 0.75, 3, 4.2)
-    expect_failure(request, "an empty disk in the first hour is taken for a late start")
-    assert not any(clear.intersection(LINE).length for clear in shown)
+    assert shown[-1].area and not any(clear.intersection(LINE).length for clear in shown)
 
 
 @pytest.mark.parametrize(
@@ -37,7 +36,6 @@ def test_a_gap_whose_district_was_wiped_in_the_surveys_first_hour_is_not_shown_a
     [(1, 2, 3, 4.2, 60), (5, 10, 34, 40, 300)],
     ids=["that day", "a day later"],
 )
-@pytest.mark.usefixtures("never_told_of_planting")
 def test_a_new_handheld_bars_a_gap_whose_district_was_wiped_while_all_other_stakes_restarted(
     tmp_path, gap_h, wipe_h, on_h, hours, round_s
 ):

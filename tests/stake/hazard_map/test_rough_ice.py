@@ -75,10 +75,20 @@ def test_a_slow_gap_of_2_m_is_not_ruled_out_though_rough_ice_or_slip_hides_its_l
         assert any(offset.real * CELL_M > 20 for offset in watch.unexplained(offsets))
 
 
-@pytest.mark.parametrize("strain", [0.2, -0.2, 0.4j])
-def test_an_even_strain_of_any_size_rules_a_gap_out(strain):
+@pytest.mark.parametrize(("strain", "is_doubted"), [(-0.2, False), (0.4j, False), (0.2, True), (0.01, True)])
+def test_an_even_strain_of_any_size_rules_a_gap_out_unless_it_gains_room(strain, is_doubted):
+    """Gaps side by side would stretch the links just so."""
     links = RING + strain * RING.real
-    assert not uneven(links / CELL_M, np.abs(links), np.abs(links) - np.abs(RING), np.ones(len(RING))).any()
+    changes_m = np.abs(links) - np.abs(RING)
+    assert uneven(links / CELL_M, np.abs(links), changes_m, np.ones(len(RING)), cracks.GROWN_M).any() == is_doubted
+
+
+def test_a_slow_gap_of_half_a_metre_is_not_ruled_out_but_still_ice_is():
+    for seed in SEEDS[:8]:
+        _, watch, offsets = watched(lambda x: 0.55 / 60 * (x > 20), seed, False, 3.0)
+        assert any(offset.real * CELL_M > 20 for offset in watch.unexplained(offsets))
+        _, watch, offsets = watched(lambda x: 0 * x, seed, False, 3.0)
+        assert not watch.unexplained(offsets)
 
 
 def test_a_handheld_does_not_show_a_slow_slipping_gap_that_raises_no_alarm(tmp_path, monkeypatch):

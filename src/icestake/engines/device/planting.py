@@ -1,7 +1,8 @@
-"""The word of planting on a real stake: it has sent nothing for an hour, so its budget may take a head start.
+"""The word of planting on a real stake: its empty disk is a new stake's, and has not been wiped.
 
-Nothing on a card can say so, since a card can be copied or replaced. So the word is taken only from a computer that has
-been up for that hour and has left its radio alone. It names that boot, and is used up.
+If the stake has also sent nothing for an hour, its budget may take a head start. Nothing on a card can say so, since a
+card can be copied or replaced. So that part is taken only from a computer that has been up for that hour and has left
+its radio alone, and names that boot. The word is used up.
 """
 
 import math
@@ -18,22 +19,28 @@ BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 _SUFFIX = ".planted"
 
 
-def give_word(config: Config) -> None:
-    """For the stake's first start, if that comes in this boot of its computer."""
-    if not config.told.head_start:
-        raise UserError("its file lacks head_start = true, without which a later life would not repay one")
+def give_word(config: Config) -> str:
+    """For the stake's first start. Returns why it can take no head start then, if it cannot."""
     try:
         if config.disk.exists():
             raise UserError(f"stake {config.told.id!r} has been started already, so it is too late to tell it")
-        if (left_s := WINDOW_S / config.devices.speedup - _silent_s(config)) > 0:
-            raise UserError(
-                "an earlier card may have used its radio within the hour. Leave the computer on for "
-                f"{math.ceil(left_s / 60)} more minutes and try again, or start the stake without a head start"
-            )
+        why = _why_no_head_start(config)
         make_folder(config.disk.parent)
-        write_whole(config.disk.with_suffix(_SUFFIX), BOOT_ID.read_bytes())
+        write_whole(config.disk.with_suffix(_SUFFIX), b"" if why else BOOT_ID.read_bytes())
     except OSError as error:
         raise UserError(f"cannot write in {config.disk.parent}: {error.strerror}") from error
+    return why
+
+
+def _why_no_head_start(config: Config) -> str:
+    if not config.told.head_start:
+        return "its file lacks head_start = true, without which a later life would not repay one"
+    if (left_s := WINDOW_S / config.devices.speedup - _silent_s(config)) > 0:
+        return (
+            "an earlier card may have used its radio within the hour. For one, leave the computer on for "
+            f"{math.ceil(left_s / 60)} more minutes and tell it again"
+        )
+    return ""
 
 
 def _silent_s(config: Config) -> float:
@@ -44,10 +51,10 @@ def _silent_s(config: Config) -> float:
     return up_s
 
 
-def take_word(config: Config) -> bool:
-    """Whether the crew has given it. A word that cannot be used up does not count."""
+def take_word(config: Config) -> tuple[bool, bool]:
+    """Whether the crew has given it, and whether it earns a head start. One that cannot be used up does not count."""
     with suppress(OSError):
         word = (path := config.disk.with_suffix(_SUFFIX)).read_bytes()
         path.unlink()
-        return word == BOOT_ID.read_bytes()
-    return False
+        return True, bool(word) and word == BOOT_ID.read_bytes()
+    return False, False

@@ -38,6 +38,7 @@ from icestake.office.spool import RECEIPTS_FOLDER
 from icestake.stake.clock import logbook
 from icestake.stake.clock.slew import QUEUE_S
 from icestake.stake.ledger.disk import DiskError
+from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS
 from icestake.stake.ports import DAY_S, Frame, Gauges, Mark, MarkFinding, Pattern, Relaying, Sleep, StakeLike
 from icestake.stake.radio.bucket import WINDOW_S, can_sprint
 from icestake.world.dozing import check_sleep
@@ -91,8 +92,11 @@ def _run_until_changed(updates: Updates, clock: Clock, publish: Publish | None, 
         station.count_syncs = lambda: disk.syncs
         station.outlets = Outlets(config, clock.speedup)
         _tell_systemd(b"READY=1")
-        silent_s = station.await_start(logbook.has_entry(disk))
-        told = replace(fitting_its_disk(config, disk), just_planted=take_word(config) or silent_s >= WINDOW_S)
+        silent_s = station.await_start(has_run := logbook.has_entry(disk))
+        is_new, was_silent = take_word(config)
+        told = replace(fitting_its_disk(config, disk), just_planted=was_silent or silent_s >= WINDOW_S, is_new=is_new)
+        if not (has_run or is_new) and clock.now_s() >= FIRST_BOOT_ROUNDS * told.round_s:
+            log.warning("its disk is empty, and it was not told with --planted that it is new, so it counts as wiped")
         if told.receipt_key is None and config.office_key:
             log.warning("its file has no receipt_key of its own, so it keeps all readings until a crew collects them")
         if told.number is None:

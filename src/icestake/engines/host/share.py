@@ -38,6 +38,7 @@ class Share:
     secret: bytes = field(default=b"", repr=False)
     address: Address | None = None  # of a machine that takes the place of the listed one
     spares: Sequence[Address] = ()  # if there are any, a host runs its stakes only while it holds a lease
+    is_planted: bool = False  # its operator's word that no earlier launch has run these stakes
     is_resumed: bool = False  # a run on one machine that goes on where it stopped
 
     @property

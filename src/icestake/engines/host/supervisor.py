@@ -219,8 +219,9 @@ class Supervisor:
         elif self._first_step:
             log.warning("joining the run in round %d", self._first_step // SLOTS)
         may_have_run, drawn = self._share.is_rejoining or last_published_s is not None, self.acks.spent.accounts
+        is_new = last_published_s is None and (self._share.is_first_launch or self._share.is_planted)
         for emulator in self._emulators:
-            emulator.order("prepare", self._first_step, may_have_run, drawn)
+            emulator.order("prepare", self._first_step, may_have_run, is_new, drawn)
         self._serve_until_idle()
         self._pace.start(time.time())
         self.health.start(wait_s := max(self._pace.wait_s(time.time()), 0.0))

@@ -76,9 +76,9 @@ class Mapper:
         unheard: Callable[[], dict[int, float]] = dict,
         was_moved: bool = False,
         wiped_s: float | None = None,
-        may_be_new: bool = False,
+        is_new: bool = False,
     ) -> None:
-        self._new_disk_until_s, self._amnesia = new_disk_until_s, Amnesia(neighbours, disk, wiped_s, may_be_new)
+        self._new_disk_until_s, self._amnesia = new_disk_until_s, Amnesia(neighbours, disk, wiped_s, is_new)
         self._standing, self._survey, self._is_on = alarms.standing, survey, is_on
         self._grid, self._calendar, self._round_s = Grid(model), Calendar(model), model.round_s
         bearings = Bearings(disk, self._grid.cell_m, was_moved)
@@ -322,6 +322,7 @@ class Mapper:
         own = self._cracks.gaps(most)
         if most > 0 and self._cracks.has_found_closed and self._began_s < self._new_disk_until_s:
             own = own or records.all_clear(self._vicinity.tag)
+        own += self._amnesia.record() * (len(own) < most * records.WORD.size)
         return own + self._witness.reminders(max(most - len(own) // records.WORD.size, 0))
 
     def _begin(self, now_s: float) -> None:
@@ -412,6 +413,7 @@ class Mapper:
             if self._cracks.suspicions.mutual(now_s) - joined:
                 self._mark_suspected_links(now_s)
             self._witness.hear(body)
+            self._amnesia.hear(body)
             if now_s < self._new_disk_until_s:
                 self._cracks.hear_reminders(now_s, body)
                 self._has_heard_of_gap |= records.names_open_link(body)

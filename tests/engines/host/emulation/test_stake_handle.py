@@ -46,7 +46,7 @@ def test_only_one_boot_on_one_life_of_a_host_is_told_of_a_planting(tmp_path, mon
     nursery = Mock(spawn=lambda: (1, None))
     host = emulator_process.EmulatorProcess(Share(scenario, tmp_path / "run"), 0, tmp_path, Mock(), nursery)
     monkeypatch.setattr(host, "report", Mock())
-    host.prepare(step, may_have_run, Spent([], None, list).accounts)
+    host.prepare(step, may_have_run, not may_have_run, Spent([], None, list).accounts)
     host._apply_events(900.0, {})
     for member in host._members.values():  # as after an unexpected death
         member.boot(900.0)
@@ -62,7 +62,7 @@ def test_a_radio_that_was_told_to_rest_just_before_a_skip_is_not_charged_for_it(
     host = emulator_process.EmulatorProcess(Share(scenario, tmp_path / "run"), 0, tmp_path, Mock(), nursery)
     monkeypatch.setattr(host, "report", Mock())
     monkeypatch.setattr(host, "_turns", Mock())
-    host.prepare(SLOTS, False, Spent([], None, list).accounts)
+    host.prepare(SLOTS, False, True, Spent([], None, list).accounts)
     host.world.rest(0, 61.0, 1.0, Sleep(60.0, answer=()))
     host.step(20 * SLOTS, True, [message for _, message in host._air.send([0], [61.0], [[]])], [])
     *_, accounts = (call.args[1] for call in supervisor.return_value.send.call_args_list if call.args[0] == "drew")

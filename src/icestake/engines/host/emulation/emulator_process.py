@@ -97,7 +97,7 @@ class EmulatorProcess:
         self._record.close()
         self._air.handhelds.close()
 
-    def prepare(self, step: int, may_have_run: bool, logged: Accounts) -> None:
+    def prepare(self, step: int, may_have_run: bool, is_new: bool, logged: Accounts) -> None:
         """Boots the stakes that run at the start of this step, the first of this life."""
         self._step_s = step_start_s(step, self._round_s)
         self._next_step = step
@@ -106,6 +106,8 @@ class EmulatorProcess:
             self._recall_alarms()
         self._recall_batteries(logged)
         self._visits = deque(visit for visit in self._visits if visit.step >= step)
+        for member in self._members.values():
+            member.is_new = is_new
         if may_have_run:  # an earlier life of this host may have told those stakes of their planting
             told_s, events = self._step_s + self._round_s, self._events
             self._events = deque(each._replace(is_planting=False) if each.t_s < told_s else each for each in events)

@@ -79,6 +79,7 @@ class StakeHandle:
         self.pid = 0
         self.is_on = False  # by the scenario: planted, and not crashed
         self.is_paused = self.is_flat = False
+        self.is_new = False  # it has never run, though its host may be too late to give it a head start
         self.is_untold = False  # of its planting, which its next boot alone is told of
         self.is_awake = False  # woken, and has not spoken yet
         self.was_away = False  # its next wake finds nothing waiting
@@ -123,7 +124,8 @@ class StakeHandle:
         self.pid, end = self._home.nursery.spawn()
         self._channel = Channel(self._home.loop, end, self)
         self._home.alarms.restart(self.id)
-        config, self.is_untold = replace(self._config, just_planted=self.is_untold), False
+        config = replace(self._config, just_planted=self.is_untold, is_new=self.is_new)
+        self.is_untold = self.is_new = False
         self._channel.send("boot", config, str(self.path), self._tell(t_s), self._home.has_twins)
         self._booted_s = self._told_s
 

@@ -1,7 +1,7 @@
 """A link whose ends have both lost their disks has no earlier range, so a gap that it crosses would never show.
 
-A stake with two such links vouches for no ground until their histories are back, however long that takes.
-See journal/handhelds/a-wipe-hid-a-gap-after-a-day.md.
+An empty disk counts as wiped unless the stake is told that it is new. One with two such links is *blind* until their
+histories are back, however long that takes. See journal/handhelds/a-wipe-hid-a-gap-after-a-day.md.
 """
 
 import contextlib
@@ -9,15 +9,18 @@ import math
 import struct
 from collections.abc import Iterable
 
+from icestake.stake.integrity.gaps.records import blindness, blindness_in
 from icestake.stake.integrity.gaps.tears import FEWEST_TORN
 from icestake.stake.ledger.disk import Changes, Disk, DiskError, peer_of
+from icestake.stake.ledger.slot import Slot, store
 from icestake.stake.ports import DAY_S, Reading
 from icestake.stake.radio.neighbours import Neighbours
 
-LATE_START_S = 3600.0  # an empty disk so early in a survey is taken for a late start, as that of a host
 CROSSED_SHARE = 0.2  # of its links: a gap beside a stake crosses more, and in a crowd some links are always new
-NEW_DISK_S = DAY_S  # a handheld that hears any edition within this time learns of the loss
-_SLOT, _TIME = "amnesia until", struct.Struct("<d")
+NEW_DISK_S = DAY_S  # a link that begins so long after the stake's first new one is new, and not forgotten
+_NEVER = -math.inf
+_WIPE, _HEARD = Slot("amnesia until", "<d"), Slot("blind since", "<d")  # the first is `NEW_DISK_S` after the wipe
+_TIME = struct.Struct("<d")
 
 
 def new_disk_until_s(disk: Disk, blank_s: float | None, slot: str = "new until") -> float:
@@ -32,34 +35,59 @@ def new_disk_until_s(disk: Disk, blank_s: float | None, slot: str = "new until")
 
 
 class Amnesia:
-    def __init__(self, neighbours: Neighbours, disk: Disk, wiped_s: float | None, may_be_new: bool = False) -> None:
-        """`wiped_s` is the time if the stake has just booted with an empty disk, and was not told of its planting.
-
-        One that is never told of that `may_be_new` all the same, and waits only for a day.
-        """
-        wiped_s = wiped_s if wiped_s and wiped_s > LATE_START_S else None
-        self._neighbours, self._disk, self._may_be_new = neighbours, disk, may_be_new
-        self._wiped_s = new_disk_until_s(disk, wiped_s, _SLOT) - NEW_DISK_S
+    def __init__(self, neighbours: Neighbours, disk: Disk, blank_s: float | None, is_new: bool = False) -> None:
+        """`blank_s` is the time if the stake has begun without readings, and an earlier life could have had some."""
+        self._neighbours, self._disk = neighbours, disk
+        stored = _WIPE.load(disk)
+        self._wiped_s = min(stored, default=(_NEVER,))[0] - NEW_DISK_S
+        self._heard_s = min(_HEARD.load(disk), default=(math.inf,))[0]  # the oldest wipe that a neighbour is blind from
         self._first_s: dict[int, float] = {}  # of each link's readings, by address
+        if is_new and not stored:
+            self._keep(_NEVER, math.inf)
+        elif blank_s is not None and stored != [(_NEVER,)]:
+            self._keep(blank_s, self._heard_s)
 
     def take(self, readings: Iterable[Reading]) -> None:
-        for reading in readings if self._wiped_s > -math.inf else ():
+        for reading in readings if self._wiped_s > _NEVER else ():
             if (address := peer_of(reading, self._neighbours.address)) not in self._first_s:
                 self._first_s[address] = self._logged_s(address)
             self._first_s[address] = min(self._first_s[address], reading.t_s)
 
+    def hear(self, body: bytes) -> None:
+        """Takes a neighbour's word. What a blind stake gives back to a wiped one lacks the same past as its own."""
+        if (since_s := blindness_in(body)) < min(self._heard_s, self._wiped_s):
+            self._keep(self._wiped_s, since_s)
+
+    def record(self) -> bytes:
+        """For the stake's word, if it is blind."""
+        return blindness(since_s) if (since_s := self._blind_since_s) < math.inf else b""
+
+    def forgotten_s(self, now_s: float) -> float:
+        """If it is blind: a gap may have opened unseen at any time before this. Otherwise minus infinity."""
+        if self._blind_since_s < math.inf:
+            return self._wiped_s
+        if self._wiped_s > _NEVER and self._first_s and now_s >= self._begun_again(self._wiped_s)[1]:
+            self._keep(_NEVER, math.inf)
+        return _NEVER
+
     def could_hide_gap(self, now_s: float) -> bool:
-        """A link that began over a day after the stake's first new one is taken to be new, and not forgotten."""
-        if self._wiped_s == -math.inf or (self._may_be_new and now_s >= self._wiped_s + NEW_DISK_S):
-            return False
-        anew_s = [first_s for first_s in self._first_s.values() if first_s >= self._wiped_s]
-        until_s = min(anew_s, default=self._wiped_s if self._first_s else now_s) + NEW_DISK_S
-        is_blind = sum(first_s < until_s for first_s in anew_s) >= max(FEWEST_TORN, CROSSED_SHARE * len(self._first_s))
-        if not is_blind and now_s >= until_s:
-            self._wiped_s = -math.inf
-            with contextlib.suppress(DiskError):  # the ledger reports a failing disk
-                self._disk.commit(Changes(slots=[(_SLOT, b"")]))
-        return is_blind
+        return self.forgotten_s(now_s) > _NEVER
+
+    @property
+    def _blind_since_s(self) -> float:
+        least = max(FEWEST_TORN, CROSSED_SHARE * len(self._first_s))
+        wipes_s = (self._heard_s, self._wiped_s) if self._wiped_s > _NEVER else ()
+        return min((each for each in wipes_s if self._begun_again(each)[0] >= least), default=math.inf)
+
+    def _begun_again(self, wiped_s: float) -> tuple[int, float]:
+        """How many links began again after a wipe, and until when any may."""
+        anew_s = [first_s for first_s in self._first_s.values() if first_s >= wiped_s]
+        until_s = min(anew_s, default=wiped_s) + NEW_DISK_S
+        return sum(first_s < until_s for first_s in anew_s), until_s
+
+    def _keep(self, wiped_s: float, heard_s: float) -> None:
+        self._wiped_s, self._heard_s = wiped_s, heard_s
+        store(self._disk, _WIPE.holding([(wiped_s + NEW_DISK_S,)]), _HEARD.holding([(heard_s,)]))
 
     def _logged_s(self, address: int) -> float:
         with contextlib.suppress(DiskError):

@@ -7,7 +7,7 @@ which may have lost its own. A new life also goes through the logs again, for th
 import contextlib
 import math
 import struct
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import groupby
 from statistics import median_low
 
@@ -17,7 +17,6 @@ from icestake.stake.core.alarms import Alarms
 from icestake.stake.integrity.gaps import tears
 from icestake.stake.integrity.gaps.history import History, Step
 from icestake.stake.integrity.gaps.opening import (
-    CHANGED_M,
     FEWEST_ACROSS,
     FEWEST_LINKS,
     LINK_SIGMAS,
@@ -40,6 +39,7 @@ LOOK_S = 7200.0
 LEAST_M_PER_S = 0.02 / DAY_S
 ROUGH_SHARE = 0.05  # of the ice's speed: sound ice bends enough to mimic a slower opening
 WIDE_M = 0.6  # a crack that has opened so far is barred, however slowly it did
+GROWN_M, GROWN_SIGMAS = 0.4, 2.0  # of a result: five errors of a link's change since its first mean
 EASED = 0.5  # of the least rate: a link that surely grows faster has not closed
 CLOSED_M, CLOSED_SIGMAS = 0.5, 2.5  # nor has one that is longer than before by more than both
 MOST_LINKS = MAX_PEERS + MAX_STRAYS
@@ -236,17 +236,25 @@ class CrackWatch:
 
     def unexplained(self, offsets: dict[int, complex]) -> list[complex]:
         """The offsets of the links across which a slow gap cannot be ruled out. It is 0 for an end without a place."""
-        links, unplaced = [], []
-        for address, each in self._histories.items():
-            if address in self._neighbours.peers and (crept_m := each.crept_m) is not None and not each.link.disputed:
-                if address in offsets:
-                    links.append((offsets[address], each.link.slant_m, crept_m, each.newest_s - each.first_s))
-                elif abs(crept_m) >= CHANGED_M:
-                    unplaced = [0j]
-        if all(abs(crept_m) < CHANGED_M for _, _, crept_m, _ in links):
-            return unplaced
-        columns = list(map(np.array, zip(*links, strict=True)))
-        return columns[0][uneven(*columns)].tolist() + unplaced
+        grown_m = max(GROWN_M, GROWN_SIGMAS * noise_m(self._model))
+        found = self._changed(offsets, History.crept, 2 * grown_m) | self._changed(offsets, History.grown, grown_m)
+        return [offsets.get(address, 0j) for address in sorted(found)]
+
+    def _changed(
+        self, offsets: dict[int, complex], measure: Callable[[History], tuple[float, float] | None], least_m: float
+    ) -> set[int]:
+        links = {
+            address: (each.link.slant_m, *change)
+            for address, each in self._histories.items()
+            if address in self._neighbours.peers and not each.link.disputed and (change := measure(each))
+        }
+        changed = {address for address, (_, change_m, _) in links.items() if abs(change_m) >= least_m}
+        if not changed.intersection(offsets):
+            return changed
+        placed = ((address, offsets[address], *each) for address, each in links.items() if address in offsets)
+        addresses, bearings, lengths_m, changes_m, spans_s = map(np.array, zip(*placed, strict=True))
+        doubted = addresses[uneven(bearings, lengths_m, changes_m, spans_s, least_m)]
+        return changed.difference(offsets).union(doubted.tolist())
 
     def _wide_apart(self, offsets: dict[int, complex]) -> set[int]:
         """The links across a crack that is too slow for an alarm, and has become wide all the same."""

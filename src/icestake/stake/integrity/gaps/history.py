@@ -116,7 +116,8 @@ class History:
             step = step_between(self._since_step(ranged[:place]), ranged[place:], self._model)
             if step and not (self.steps and _repeats(step, self.steps[-1])):
                 self.steps = [*self.steps[1 - MOST_STEPS :], step]
-                self._stepped_m += step.size_m * (self.first_m < math.inf)
+                is_sure = abs(step.size_m) > STEP_SIGMAS * noise_m(self._model)  # or it counts as creep
+                self._stepped_m += step.size_m * (is_sure and self.first_m < math.inf)
         return True
 
     def _since_step(self, readings: list[Reading]) -> list[Reading]:
@@ -124,15 +125,21 @@ class History:
         by_s, newest = self.steps[-1].by_s if self.steps else -math.inf, readings[-KEPT_READINGS:]
         return [each for each in newest if each.last_s >= by_s] or newest
 
-    @property
-    def crept_m(self) -> float | None:
-        """All that it has changed since its first sure range, but for its steps. None until it has had one."""
-        return self.link.slant_m - self._stepped_m - self.first_m if self.first_m < math.inf else None
+    def crept(self) -> tuple[float, float] | None:
+        """All that it has changed since its first sure range, but for its steps, and in what time."""
+        if self.first_m == math.inf:
+            return None
+        return self.link.slant_m - self._stepped_m - self.first_m, self.newest_s - self.first_s
 
-    def whole_rate(self) -> tuple[float, float, float] | None:
-        """The mean rate since its trend began, its error, and that time. None while the trend still remembers it."""
+    def grown(self) -> tuple[float, float] | None:
+        """The same since its trend began, which is later, and known twice as well."""
+        whole = self.whole_rate(DAY_S)
+        return whole and (whole[0] * whole[2], whole[2])
+
+    def whole_rate(self, least_s: float = MEMORY_S) -> tuple[float, float, float] | None:
+        """The mean rate since its trend began, its error, and that time. None while that is under `least_s`."""
         trend = self._trend
-        if not (trend.base and trend.spread) or (span_s := trend.newest_s - trend.base[0]) < MEMORY_S:
+        if not (trend.base and trend.spread) or (span_s := trend.newest_s - trend.base[0]) < least_s:
             return None
         late_s = trend.newest_s - trend.mean_s
         grown_m = trend.mean_m + late_s * trend.moment / trend.spread - trend.base[1]

@@ -23,7 +23,6 @@ HELD_SHARE, SHRUNK_SHARE = (
 )  # of the fastest rate: a link holds within the first, and shear shrinks one by more
 RIGID_SHARE, UNEVEN_SHARE = 0.25, 0.3  # the same: a bank's own links hold within it; no even strain fits within it
 SURE_SIGMAS, FEWEST_ROUND = 8.0, 4  # it takes so many links, of which the fastest rate is so many errors
-CHANGED_M, UNEVEN_M = 0.8, 0.4  # an even strain takes up about half of a gap, and no link need cross it squarely
 _UNKNOWNS = 5  # three of the strain, and two of the jump
 _NORMALS = np.repeat(np.exp(2j * np.pi * np.arange(18) / 18), 5)  # of the lines that are tried, and their distances
 _DISTANCES = np.tile(np.linspace(0.05, 0.65, 5) * RANGE_CELLS, 18)
@@ -39,16 +38,24 @@ def _even_strains(offsets: np.ndarray) -> np.ndarray:
     return np.column_stack([lengths, (offsets**2).real / lengths, (offsets**2).imag / lengths])
 
 
-def uneven(offsets: np.ndarray, lengths_m: np.ndarray, changes_m: np.ndarray, spans_s: np.ndarray) -> np.ndarray:
-    """Which links have changed so much, and so unlike any even strain, that a gap of 2 m could lie across them.
+def uneven(
+    offsets: np.ndarray, lengths_m: np.ndarray, changes_m: np.ndarray, spans_s: np.ndarray, least_m: float
+) -> np.ndarray:
+    """Which links have changed by `least_m`, in a way that a gap across them could explain.
 
-    It asks for no line, which rough ice or slip would hide. See journal/handhelds/slow-gaps-were-clear-by-radio.md.
+    Only an even strain that gains no room rules that out, since gaps side by side stretch the ice evenly. It asks for
+    no line, which rough ice or slip would hide. See journal/handhelds/slow-gaps-were-clear-by-radio.md.
     """
     rest_m = changes_m * (1 - changes_m / (2 * lengths_m))  # from the squares, which follow an even strain of any size
+    gained_m = 0.0
     if len(offsets) > FEWEST_LINKS:
-        strains = _even_strains(offsets) * (spans_s / spans_s.max())[:, None]
-        rest_m = rest_m - strains @ np.linalg.lstsq(strains, rest_m)[0]
-    return (np.abs(changes_m) >= CHANGED_M) & (np.abs(rest_m) >= UNEVEN_M)
+        strains = _even_strains(offsets) * (lengths_m / np.abs(offsets) * spans_s / spans_s.max())[:, None]
+        mean, *skew = fit = np.linalg.lstsq(strains, rest_m)[0]
+        rest_m = rest_m - strains @ fit
+        shrunk = math.sqrt(max((1 - 2 * mean) ** 2 - 4 * math.hypot(*skew) ** 2, 0.0))  # its first area, over this
+        gained_m = (1 - shrunk) * lengths_m.min()
+    is_uneven = (np.abs(changes_m) >= least_m) & (np.abs(rest_m) >= least_m / 2)
+    return is_uneven | (changes_m >= least_m) & (gained_m >= least_m / 2)
 
 
 class _Fits(NamedTuple):

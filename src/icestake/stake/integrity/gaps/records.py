@@ -1,10 +1,12 @@
 """What a stake tells its neighbours of links, after its word."""
 
+import math
 import struct
 
 WORD = struct.Struct("<IHH")
 TAG = 0xFFFFFF
 _WRAP, _HALF = 1 << 16, 1 << 15
+_BLIND, _MINUTE_S = 0x7FFF, 60.0  # marks a record whose tag is a time, in those units
 _REMINDS = 0x8000  # marks a reminder. The bits below it are those of the reminded stake's tag
 
 
@@ -55,7 +57,16 @@ def suspicion(tag: int, changed: int) -> bytes:
 
 
 def suspicions_in(body: bytes) -> dict[int, int]:
-    return {tag: changed for tag, _, changed in _about_links(body) if 0 < changed < _REMINDS}
+    return {tag: changed for tag, _, changed in _about_links(body) if 0 < changed < _BLIND}
+
+
+def blindness(since_s: float) -> bytes:
+    """The sender's links have no readings from before a wipe at that time."""
+    return WORD.pack(min(int(max(since_s, 0.0) / _MINUTE_S), TAG) << 8, 0, _BLIND)
+
+
+def blindness_in(body: bytes) -> float:
+    return min((minutes * _MINUTE_S for minutes, _, mark in _about_links(body) if mark == _BLIND), default=math.inf)
 
 
 def _about_links(body: bytes) -> list[tuple[int, int, int]]:

@@ -22,6 +22,7 @@ VOTE_ROUNDS = 12  # for the other links to be ranged, or their far ends heard
 HEARD_SHARE = 2 / 3  # of the links whose far end is heard: so many must have been ranged, however long it takes
 SHRUNK_SHARE = 1 / 3  # of the growth
 LARGE_SIGMAS = 15.0
+TORN_SIGMAS = 6.0  # of all the growth. A reading is stored when it strays, so noise alone makes smaller steps
 HELD_SHARE = 0.4  # of the links: a straight gap leaves about half or more
 CARRIED_SHARE, WIDEST_ANGLE = 2 / 3, 0.9 * math.pi  # of the links that a move changes; between two of them
 DUE_SHARE = 0.75  # of the mean change: a link that should have changed by so much would have shown it
@@ -106,13 +107,16 @@ def _is_gap(step: Step, poll: _Poll, offsets: Mapping[int, complex], model: Mode
     shrunk_m = -sum(min(each, 0.0) for each in changes_m.values())
     if held + forgotten < FEWEST_HELD or (len(grown) < FEWEST_TORN and snapped < FEWEST_SNAPPED):
         return False
+    grown_m = sum(each.size_m for each in grown.values())
+    if grown_m < TORN_SIGMAS * noise_m(model):
+        return False
     if step.size_m < LARGE_SIGMAS * noise_m(model):  # oblique links then seem to hold, whatever has moved
         if _lie_apart(grown.keys(), offsets):
             return False
         is_plain = not shrunk_m and awaited <= 1 and not was_off
         return is_plain or (held >= HELD_SHARE * voters and _stood_still(changes_m, offsets))
     # If most links hold, those that shrank show that the gap slipped too.
-    return shrunk_m <= SHRUNK_SHARE * sum(each.size_m for each in grown.values()) or 2 * held >= voters
+    return shrunk_m <= SHRUNK_SHARE * grown_m or 2 * held >= voters
 
 
 def _lie_apart(grown: Collection[int], offsets: Mapping[int, complex]) -> bool:
