@@ -75,7 +75,7 @@ def test_a_slow_gap_of_2_m_is_not_ruled_out_though_rough_ice_or_slip_hides_its_l
         assert any(offset.real * CELL_M > 20 for offset in watch.unexplained(offsets))
 
 
-@pytest.mark.parametrize(("strain", "is_doubted"), [(-0.2, False), (0.4j, False), (0.2, True), (0.01, True)])
+@pytest.mark.parametrize(("strain", "is_doubted"), [(-0.2, False), (0.4j, False), (0.2, True), (0.02, True)])
 def test_an_even_strain_of_any_size_rules_a_gap_out_unless_it_gains_room(strain, is_doubted):
     """Gaps side by side would stretch the links just so."""
     links = RING + strain * RING.real

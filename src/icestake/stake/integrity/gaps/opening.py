@@ -43,8 +43,8 @@ def uneven(
 ) -> np.ndarray:
     """Which links have changed by `least_m`, in a way that a gap across them could explain.
 
-    Only an even strain that gains no room rules that out, since gaps side by side stretch the ice evenly. It asks for
-    no line, which rough ice or slip would hide. See journal/handhelds/slow-gaps-were-clear-by-radio.md.
+    Only an even strain that gains little room rules that out, since gaps side by side stretch the ice evenly. It asks
+    for no line, which rough ice or slip would hide. See journal/handhelds/slow-gaps-were-clear-by-radio.md.
     """
     rest_m = changes_m * (1 - changes_m / (2 * lengths_m))  # from the squares, which follow an even strain of any size
     gained_m = 0.0
@@ -53,9 +53,9 @@ def uneven(
         mean, *skew = fit = np.linalg.lstsq(strains, rest_m)[0]
         rest_m = rest_m - strains @ fit
         shrunk = math.sqrt(max((1 - 2 * mean) ** 2 - 4 * math.hypot(*skew) ** 2, 0.0))  # its first area, over this
-        gained_m = (1 - shrunk) * lengths_m.min()
+        gained_m = (1 - shrunk) * float(np.mean(lengths_m / np.abs(offsets))) * RANGE_CELLS / 2  # in a lane
     is_uneven = (np.abs(changes_m) >= least_m) & (np.abs(rest_m) >= least_m / 2)
-    return is_uneven | (changes_m >= least_m) & (gained_m >= least_m / 2)
+    return is_uneven | (changes_m >= least_m) & (gained_m >= 2 * least_m)
 
 
 class _Fits(NamedTuple):
