@@ -66,7 +66,7 @@ def command(
         raise LaterError(f"the stake takes it at its next start, or if you repeat this: {error}") from error
     if answer is None:
         click.echo("The stake takes it at its next start. `icestake stake --status` then says whether it fits.")
-    elif answer["is_refuted"]:
+    elif answer["is_refuted"] or answer.get("awaits_mark"):
         raise UserError(f"the mark {answer['mark']}")
     else:
         click.echo(f"The mark {answer['mark']}.")

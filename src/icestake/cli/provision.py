@@ -35,6 +35,7 @@ def parse_date(text: str) -> datetime:
     type=click.Path(exists=True, dir_okay=False, path_type=Path),
     help="The crew's fixes of GPS stakes that stand already, as for `icestake mark --from`.",
 )
+@click.option("--unmarked", is_flag=True, help="Use receivers without marks. An error that they share may go unseen.")
 def command(
     scenario: str,
     out: Path,
@@ -42,6 +43,7 @@ def command(
     no_secret: bool,
     head_start: bool,
     marks: Path | None,
+    unmarked: bool,
     **devices: object,
 ) -> None:
     """Write the file of every real stake, a handheld's file, a manifest and the planting waypoints."""
@@ -52,7 +54,7 @@ def command(
         raise click.UsageError("give only one of --secret and --no-secret")
     loaded = load_scenario(scenario)
     given = {key: name for key, name in devices.items() if name is not None}
-    provision(loaded, out, start, given, not no_secret, head_start, marks)
+    provision(loaded, out, start, given, not no_secret, head_start, marks, not unmarked)
     click.echo(f"Wrote ID/stake.toml for {len(loaded.stakes):,} stakes in {out}, with:")
     click.echo("  manifest.csv and planting.gpx  in the order of planting, receivers first")
     click.echo("  handheld.toml and ground.json  for each team's handheld")
@@ -60,6 +62,8 @@ def command(
     click.echo("  office.key                     signs changes of settings; keep it safe, and off the stakes")
     if not marks:
         click.echo("As you plant each GPS stake, enter your own receiver's fix of it with `icestake mark`.")
+    if not unmarked:
+        click.echo("A receiver gives no place until a mark has proven it.")
     if not (no_secret or devices["secret"]):
         click.echo("The stakes' and the handhelds' files hold the secret that signs their frames. Do not publish them.")
     if loaded.sheet.power and not devices["suspend"]:

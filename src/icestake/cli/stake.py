@@ -129,6 +129,8 @@ def _write(path: Path, stake_id: str, scenario: str | None, devices: dict[str, s
         path.unlink(missing_ok=True)
         raise
     click.echo(f"Wrote {path}, with the radio at {ports.radio} and {f'GPS at {ports.gps}' if ports.gps else 'no GPS'}.")
+    if ports.gps and config.told.needs_mark:
+        click.echo("Its receiver gives no place until you have entered its mark, with `icestake mark`.")
     if not config.office_key:
         click.echo(f"It takes no change of settings, since {scenario} is not in a fleet's folder.")
     if risks := risks_of(config):

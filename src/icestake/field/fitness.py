@@ -4,12 +4,11 @@ import numpy as np
 
 from icestake.errors import UserError
 from icestake.stake.gnss.speedometer import FASTEST_ICE_M_PER_S
-from icestake.stake.ports import DAY_S
+from icestake.stake.ports import BEACON_FRAME_BYTES, DAY_S
 from icestake.world.faults import Fault
 from icestake.world.scenario import Scenario
 
 STALE_M = 1.0  # a fixed altitude may go wrong by this much in a run: the default altimeter's own error
-BEACON_BYTES = 40  # a frame with one beacon, overhead included (journal/planning/inputs-that-nothing-checked.md)
 PARTITION_ROUNDS = 30  # `widening` judges a partition from then on
 BEFORE_ROUNDS, AFTER_ROUNDS = 10, 60  # `recovery` judges a fault that has so many rounds on each side
 SWING_M = 2.0  # reach that swings by more between two fixes cannot stay within a quarter of its mean
@@ -25,11 +24,12 @@ def refuse_to_run(scenario: Scenario) -> None:
     faults = [each.fault for each in scenario.faults]
     budget = scenario.sheet.radio.budget_bytes_per_hour
     parted_s = [min(each.end_s, scenario.duration_s) - each.start_s for each in faults if each.kind == "partition"]
-    if 0 < budget * round_s < BEACON_BYTES * 3600 and max(parted_s, default=0) > PARTITION_ROUNDS * round_s:
+    if 0 < budget * round_s < BEACON_FRAME_BYTES * 3600 and max(parted_s, default=0) > PARTITION_ROUNDS * round_s:
         raise UserError(
             f"{scenario.name}: a round of {round_s:g} s pays for {budget * round_s / 3600:.0f} bytes, and a beacon "
-            f"takes {BEACON_BYTES}, so stakes could not learn of a partition within {PARTITION_ROUNDS} rounds. "
-            f"Set round_s to {np.ceil(BEACON_BYTES * 3600 / budget):g} or more, or raise radio.budget_bytes_per_hour"
+            f"takes {BEACON_FRAME_BYTES}, so stakes could not learn of a partition within {PARTITION_ROUNDS} "
+            f"rounds. Set round_s to {np.ceil(BEACON_FRAME_BYTES * 3600 / budget):g} or more, "
+            "or raise radio.budget_bytes_per_hour"
         )
     bound_m_per_s = min(scenario.sheet.terrain.max_speed_m_per_day / DAY_S, FASTEST_ICE_M_PER_S)
     is_judged = any(_may_be_judged(each, scenario) for each in faults)

@@ -12,8 +12,8 @@ LIVE_S = 2 * DAY_S  # a link that works has a reading in every day
 
 def unproven_text(count: int) -> str:
     return (
-        f"The map rests on receivers that no mark has proven ({count:,}). An error that they share may not show, "
-        "and would move the map by as much. Mark them."
+        f"There are receivers that no mark has proven ({count:,}). Where the map rests on them, an error that they "
+        "share may not show, and would move it by as much. Mark them."
     )
 
 

@@ -35,6 +35,7 @@ from icestake.fleet.folder_names import folder_name
 from icestake.fleet.marks import read_marks, write_marks
 from icestake.fleet.rounds import refuse_short_rounds
 from icestake.office.authority import KEY_FILE
+from icestake.stake.gnss.mark_check import can_prove
 from icestake.stake.ports import address
 from icestake.stake.uplink.seals import stake_key
 from icestake.world.document import read_bytes
@@ -56,6 +57,7 @@ def provision(
     is_signed: bool = True,
     head_start: bool = False,
     marks: Path | None = None,
+    needs_marks: bool = True,
 ) -> None:
     """`devices` holds keys of `[devices]` for all stakes, but `gps` and `uplink` go only to those that have one.
 
@@ -74,6 +76,11 @@ def provision(
             "or --max-speed, or set terrain.max_speed_m_per_day and delete the file's first line"
         )
     refuse_to_plant(scenario)
+    if needs_marks and not can_prove(scenario.sheet.gps):
+        raise UserError(
+            f"{scenario.name}: marks that are good to only {scenario.sheet.gps.mark_sigma_m:g} m cannot prove a "
+            "receiver. Take them with a better one and lower gps.mark_sigma_m, or add --unmarked"
+        )
     given = dict(devices or {})
     if is_remote(radio := str(given.get("radio", ""))) and not given.get("private_link"):
         raise UserError(f"anyone on its network could speak for {radio}; add --private-link if nobody else is on it")
@@ -85,7 +92,7 @@ def provision(
     name = scenario.survey or f"survey-{secrets.token_hex(6)}"
     secret = secrets.token_hex(32) if is_signed and "secret" not in given else None
     with new_fleet(scenario, out, start, name, secret) as fleet:
-        fleet.write_stakes(devices_of, head_start)
+        fleet.write_stakes(devices_of, head_start, needs_marks)
         sample = load_config(fleet.folder / folder_name(scenario.stakes.ids[0], fleet.scenario) / STAKE_FILE)
         refuse_short_rounds(sample.told, scenario.stakes.xy, scenario.name)
         if marks:
@@ -158,13 +165,16 @@ class Fleet:
         self._shared = shared_settings(self.scenario) | {"office_key": key.public_key().public_bytes_raw().hex()}
         self._shared |= {"secret": secret} if secret else {"unsigned": True}
 
-    def write_stakes(self, devices_of: Callable[[int], Devices], head_start: bool = False) -> None:
+    def write_stakes(
+        self, devices_of: Callable[[int], Devices], head_start: bool = False, needs_marks: bool = True
+    ) -> None:
         stakes = self.scenario.stakes
+        switches = {"head_start": head_start, "needs_mark": needs_marks and can_prove(self.scenario.sheet.gps)}
         checked = {int(each.argmax()) for each in (stakes.gps, stakes.z, -stakes.z)}  # no other can be wrong alone
         for row, name in enumerate(tqdm(stakes.ids, "writing stakes' files", delay=2, leave=False)):
             path = self.folder / folder_name(name, self.scenario) / STAKE_FILE
             path.parent.mkdir()
-            settings = receipt_setting(self._key, name) | self._shared | ({"head_start": True} if head_start else {})
+            settings = receipt_setting(self._key, name) | self._shared | {key: on for key, on in switches.items() if on}
             _write_device(path, config_text(self.scenario, name, devices_of(row), settings))
             if row in checked:
                 try:

@@ -7,11 +7,12 @@ from itertools import compress
 from pathlib import Path
 from typing import Any
 
-from icestake.engines.device.config import StakeFile, config_text
+from icestake.engines.device.config import StakeFile, config_text, shared_settings
 from icestake.errors import UserError
 from icestake.fleet.folder_names import coded_name
 from icestake.fleet.provision import PROVISIONED, STAKE_FILE, Devices, planting_places, receipt_setting
 from icestake.office.authority import KEY_FILE, NotTheOfficeError, private_key
+from icestake.stake.gnss.mark_check import can_prove
 from icestake.world.document import read_bytes, read_document
 from icestake.world.scenario import SCENARIO_FILE, load_scenario
 
@@ -27,7 +28,8 @@ def stake_text(source: str, stake_id: str, devices: Devices) -> str:
                 f"{source} is a fleet's, and the fleet's keys are in its stakes' files. "
                 f"Name the {SCENARIO_FILE} in the folder that `provision` wrote, or copy that folder's ID/{STAKE_FILE}"
             )
-        return config_text(scenario, stake_id, devices)
+        switches = {"needs_mark": True} if can_prove(scenario.sheet.gps) else {}
+        return config_text(scenario, stake_id, devices, switches | shared_settings(scenario))
     shared = _document(sample)
     usual = {key: value for key, value in shared["devices"].items() if own or key not in ("gps", "uplink")}
     if (row := stakes.index.get(stake_id)) is not None:

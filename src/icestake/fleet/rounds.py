@@ -8,9 +8,8 @@ from scipy.spatial import cKDTree
 
 from icestake.engines.device.refill import means_for
 from icestake.errors import UserError
-from icestake.field.fitness import BEACON_BYTES
 from icestake.stake.ledger.backlog import obstacle_of
-from icestake.stake.ports import StakeConfig
+from icestake.stake.ports import BEACON_FRAME_BYTES, StakeConfig
 
 LONGEST_NAMED_S = 2400
 
@@ -38,9 +37,9 @@ def _obstacle(told: StakeConfig, others: int) -> str:
     """As if they all came before it on the air."""
     if why := obstacle_of(means_for(told), others, range(others), told.round_s):
         return f"a stake with {others} others in earshot {why}"
-    if (round_bytes := told.sheet.radio.budget_bytes_per_hour * told.round_s / 3600) < BEACON_BYTES:
+    if (round_bytes := told.sheet.radio.budget_bytes_per_hour * told.round_s / 3600) < BEACON_FRAME_BYTES:
         return (
-            f"a round pays for {math.floor(round_bytes)} bytes, and a beacon takes {BEACON_BYTES}, so regions could go "
-            "on tightening in a partition"
+            f"a round pays for {math.floor(round_bytes)} bytes, and a beacon takes {BEACON_FRAME_BYTES}, so regions "
+            "could go on tightening in a partition"
         )
     return ""

@@ -15,6 +15,7 @@ DAY_S = 86400.0
 ADDRESS_BYTES = 6
 LEAST_GROWTH = 0.1  # of the speed bound: a region without evidence grows so fast, whatever its slack
 USABLE_REACH_M = 5.0  # for maps and checks. No rule that shapes an estimate may know it
+BEACON_FRAME_BYTES = 40  # a round must pay for one (journal/planning/inputs-that-nothing-checked.md)
 LONGEST_SLEEP_S = 3600.0  # or a round, if that is longer
 NOTICE_ROUNDS = 1 / 8  # what an engine may need to act on a `Sleep`
 MOST_WINDOWS, MOST_PATTERNS, PATTERN_BYTES = 8, 8, 16  # what a radio can hold
@@ -135,6 +136,8 @@ class MarkFinding(NamedTuple):
     has_fix: bool
     is_proven: bool  # the receiver's track began on a mark
     miss: complex  # the least error of its fixes, east and north, while the mark refutes them
+    is_awaited: bool = False  # its fixes are not used until a mark has proven it
+    doubt_m: float = 0.0  # they are used with this doubt, since they missed the mark faintly
 
 
 @dataclass(frozen=True)
@@ -157,6 +160,7 @@ class StakeConfig:
     receipt_key: bytes | None = b""  # None: anybody can, so no receipt makes it let go of a reading
     mark: Mark | None = None
     number: int | None = None  # names it in sets of stakes, and no estimate may use it. None: the office is not told
+    needs_mark: bool = False  # its fleet uses no receiver that a mark has never proven
 
 
 class Fix(NamedTuple):

@@ -102,6 +102,10 @@ class StakeFile(Table):
     # minutes. On, a first map takes about half as long: for fleets that are planted before their start, or whose crews
     # tell each stake. See journal/radio/the-head-start-rests-on-the-word-of-planting.md.
     head_start: bool = False
+    # Off only in files from before marks, and where the crew can take none: receivers that share an error then go
+    # unseen. `provision` and `--write` turn it on. See journal/receivers/a-new-fleet-uses-no-unmarked-receiver.md.
+    needs_mark: bool = False
+    scarce_radio: bool = False  # it is meant to run though a round cannot pay for a beacon
     devices: Devices
     mark: MarkTable | None = None
     radio: RadioTable = RadioTable()
@@ -171,6 +175,7 @@ class Config(NamedTuple):
     secret: str | None = None
     is_unsigned: bool = False  # on purpose
     states_collisions: bool = True  # or that is left to the default
+    is_scarce: bool = False  # on purpose
 
     def read_secret(self) -> bytes:
         """Empty if frames are not signed."""
@@ -227,8 +232,9 @@ def config_of(file: StakeFile, path: Path) -> Config:
         told = dataclasses.replace(told, mark=file.mark.told(file.crs, told.box, file.start) if file.mark else None)
     except UserError as error:
         raise UserError(f"{path}: {error}") from error
-    devices = file.devices.model_copy(update=whole)
-    return Config(told, file.crs, file.start, devices, file.survey, file.office_key, file.secret, file.unsigned)
+    told, devices = dataclasses.replace(told, needs_mark=file.needs_mark), file.devices.model_copy(update=whole)
+    keys = file.office_key, file.secret, file.unsigned
+    return Config(told, file.crs, file.start, devices, file.survey, *keys, is_scarce=file.scarce_radio)
 
 
 def shared_settings(scenario: "Scenario") -> dict[str, Any]:

@@ -37,8 +37,16 @@ def finding_text(finding: MarkFinding, has_mark: bool) -> str:
             f"DOES NOT FIT: the receiver's fixes lie {abs(finding.miss):.1f} m {point} of it, so they are not used. "
             "Take the mark again at the stake, and check that both receivers give WGS84"
         )
+    if finding.doubt_m:
+        return (
+            f"fits only roughly, so the receiver counts as up to {finding.doubt_m:.1f} m worse. Later fixes may end "
+            "that. If it lasts for an hour, take the mark again, and check that both receivers give WGS84"
+        )
     if finding.is_proven:
         return "fits, and has proven the receiver"
+    if finding.is_awaited and (finding.has_fix or not has_mark):
+        why = "is too old or too vague to prove the receiver" if has_mark else "is missing"
+        return f"{why}, so THE RECEIVER IS NOT USED. Take one at the stake, and enter it with `icestake mark`"
     if not has_mark:
         return "none, so only other receivers can check this one; enter one with `icestake mark`"
     if not finding.has_fix:

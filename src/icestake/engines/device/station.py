@@ -58,7 +58,7 @@ def run(path: Path, speedup: float | None = None, publish: Publish | None = None
     inboxes = [Path(config.devices.uplink) / RECEIPTS_FOLDER] if config.devices.uplink else []
     outbox = Path(config.devices.uplink) / PROBLEMS_FILE if config.devices.uplink else None
     config.read_secret()  # a faulty one is named first
-    is_vetted = vet(config, path, clock.speedup)
+    is_vetted = vet(config, path, clock.speedup, is_stake=True)
     updates = Updates(partial(load_config, path), clock, inboxes, outbox, path.parent / SPARE_FOLDER, is_stake=True)
     for changes in itertools.count():
         _run_until_changed(updates, clock, publish, is_vetted, is_warm=changes > 0)

@@ -38,7 +38,7 @@ class Status:
         self._problems: dict[str, str | None] = {}
         self.has_mark = config.told.mark is not None
         self.mark_finding = lambda: MarkFinding(False, False, 0j)
-        self._is_refuted = False
+        self._is_unused = False, False  # its receiver: because the mark refutes it, or has never proven it
         self.battery: Callable[[], dict[str, Any]] = dict
         self.updates: Callable[[], dict[str, Any]] = dict  # its release and settings
 
@@ -51,8 +51,9 @@ class Status:
             (self._alarms.add if raised else self._alarms.discard)((about, kind))
             whom = "itself" if about == address(self._told.id) else f"{about:012x}"
             log.warning("%s the %s alarm about %s", "raised" if raised else "cleared", kind, whom)
-        if self._receiver and bool((finding := self.mark_finding()).miss) != self._is_refuted:
-            self._is_refuted = bool(finding.miss)
+        finding = self.mark_finding()
+        if self._receiver and (is_unused := (bool(finding.miss), finding.is_awaited)) != self._is_unused:
+            self._is_unused = is_unused
             log.warning("the mark %s", finding_text(finding, self.has_mark))
         if timer_s >= self._logged_s + HOUR_S:
             self._logged_s, now = timer_s, self._carried(output.estimate)
@@ -89,9 +90,8 @@ class Status:
 
     def mark_report(self) -> dict[str, Any]:
         finding = self.mark_finding()
-        return (
-            {"mark": finding_text(finding, self.has_mark), "is_refuted": bool(finding.miss)} if self._receiver else {}
-        )
+        flags = {"is_refuted": bool(finding.miss), "awaits_mark": finding.is_awaited and finding.has_fix}
+        return {"mark": finding_text(finding, self.has_mark), **flags} if self._receiver else {}
 
     def _device_problems(self) -> dict[str, str | None]:
         timer_s, radio, receiver = self._clock.timer_s(), self._radio, self._receiver

@@ -1,12 +1,14 @@
 """Refuses to start a real device on settings that are unsafe, unless its file says that they are meant."""
 
 import ipaddress
+import math
 from contextlib import suppress
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from icestake.engines.device.config import UDP, Config
 from icestake.errors import UserError
+from icestake.stake.ports import BEACON_FRAME_BYTES
 
 
 def is_remote(radio: str) -> bool:
@@ -19,7 +21,7 @@ def is_remote(radio: str) -> bool:
     return host != "localhost"
 
 
-def risks_of(config: Config) -> list[str]:
+def risks_of(config: Config, is_stake: bool = True) -> list[str]:
     """Each with its remedy."""
     risks = []
     if not (config.secret or config.devices.secret or config.is_unsigned):
@@ -37,13 +39,20 @@ def risks_of(config: Config) -> list[str]:
             f"Anyone who can reach this computer could speak for {config.devices.radio}. "
             "Use a serial port or loopback. If nobody else is on that network, put private_link = true under [devices]."
         )
+    budget = config.told.sheet.radio.budget_bytes_per_hour
+    if is_stake and 0 < budget * config.told.round_s < BEACON_FRAME_BYTES * 3600 and not config.is_scarce:
+        risks.append(
+            f"A round cannot pay for a beacon of {BEACON_FRAME_BYTES} bytes, so its region could go on tightening "
+            f"after it is cut off from GPS. Put round_s = {math.ceil(BEACON_FRAME_BYTES * 3600 / budget)} at the top "
+            "of every device's file, or raise their budget. Or accept that, with scarce_radio = true."
+        )
     return risks
 
 
-def vet(config: Config, path: Path, speedup: float) -> bool:
+def vet(config: Config, path: Path, speedup: float, is_stake: bool = False) -> bool:
     """Returns whether these rules bind the device, as they do unless its devices are emulated."""
     if speedup > 1:
         return False
-    if risks := risks_of(config):
+    if risks := risks_of(config, is_stake):
         raise UserError("\n- ".join([f"{path} is not safe to run as it is. Its data folder stays valid.", *risks]))
     return True

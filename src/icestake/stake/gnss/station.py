@@ -31,8 +31,8 @@ DEAD_FIXES = 3  # after a storm, the others' fixes may come this much sooner tha
 class Station:
     def __init__(self, beacons: Beacons, model: Model, mark: Mark | None = None) -> None:
         self._beacons, self._model, self._screen = beacons, model, FixGate(model)
-        self._mark = MarkCheck(model, mark)
-        self._state = FaultState(self._screen, self._mark, beacons, model)
+        self.mark = MarkCheck(model, mark)
+        self._state = FaultState(self._screen, self.mark, beacons, model)
         self.speedometer = self._screen.speedometer
         self.fitted = False  # it has a receiver, sound or not
         self.tie_m2: float | None = None  # the doubt about its links, once other GPS stakes have checked them
@@ -75,12 +75,18 @@ class Station:
     @property
     def receiver(self) -> Receiver | None:
         """None while the stake must find its place as if it had no receiver."""
-        return None if self.verdict.excluded or self._dead_s < math.inf else self._screen.current
+        is_out = self.verdict.excluded or self._dead_s < math.inf or self.mark.is_awaited
+        return None if is_out else self._screen.current
 
     @property
     def noise_m(self) -> float:
         """Of the track for this stake's own region, which takes a doubt before it has been announced."""
-        return math.hypot(self._noise_m, max(self._state.evident_m, self._state.turn_m, self._screen.stale_m))
+        return math.hypot(self._noise_m, max(self._state.evident_m, self._state.turn_m, self._own_doubt_m))
+
+    @property
+    def _own_doubt_m(self) -> float:
+        """What no witness can clear."""
+        return max(self._screen.stale_m, self.mark.doubt_m)
 
     @property
     def _dead(self) -> bool:
@@ -100,12 +106,12 @@ class Station:
 
     @property
     def alarm(self) -> bool:
-        return self._screen.faulty or self._named or self._mark.is_sure
+        return self._screen.faulty or self._named or self.mark.is_sure
 
     @property
     def is_unproven(self) -> bool:
-        """Whether the map rests on a track that only other receivers have checked."""
-        return self.verdict.checked and self.receiver is not None and not self.receiver.is_proven
+        """Whether the receiver waits for a mark, or the map rests on a track that only others have checked."""
+        return self.mark.is_awaited or bool(self.verdict.checked and self.receiver and not self.receiver.is_proven)
 
     @property
     def outruns_bound(self) -> bool:
@@ -171,7 +177,7 @@ class Station:
             state.was_checked &= self._continues_saved(echo)
         for fix in fixes:
             screen.take(fix, since_s, now_s)
-            self._mark.misdated_s = 0.0 if fix.sky_s is None else abs(fix.sky_s - fix.t_s)
+            self.mark.misdated_s = 0.0 if fix.sky_s is None else abs(fix.sky_s - fix.t_s)
         if self.speedometer.suspected_m_per_s and self._beacons.is_bound_suspected:
             self.speedometer.second()
         receiver = screen.current
@@ -184,6 +190,8 @@ class Station:
         if echo:
             screen.resume(echo)
         self._check_mark(receiver)
+        if self.mark.is_awaited:
+            return
         is_new = receiver is not self._announced
         if is_new or self.verdict != SOUND or state.rounds >= self._judged + JUDGE_ROUNDS:
             self._judged = state.rounds
@@ -194,7 +202,7 @@ class Station:
         persists = receiver.fixes >= CONFIRMED and receiver.fixed_s >= self._out_s - model.round_s
         self._named = persists and now_s >= self._out_s + ALARM_ROUNDS * model.round_s
         live = now_s - receiver.fixed_s <= model.sheet.gps.interval_s + model.round_s
-        is_unheard_of = self._mark.miss and not (self._announced or echo)  # so it takes no sound anchor's place
+        is_unheard_of = self.mark.miss and not (self._announced or echo)  # so it takes no sound anchor's place
         if (live or self.verdict.excluded > self._told.excluded) and not is_unheard_of:  # a stamp says that it works
             self._stamp(receiver, now_s, max(self._tie_m(fellows), self.least_tie_m))
         self._dead_s = math.inf if live else min(self._dead_s, now_s if self._dead else math.inf)
@@ -206,29 +214,31 @@ class Station:
 
     @property
     def mark_finding(self) -> MarkFinding:
-        track = self._screen.current
-        return MarkFinding(track is not None, bool(track and track.is_proven), self._mark.miss)
+        track, mark = self._screen.current, self.mark
+        return MarkFinding(track is not None, bool(track and track.is_proven), mark.miss, mark.is_awaited, mark.doubt_m)
 
     def take_mark(self, mark: Mark) -> None:
         """Between wakes."""
-        self._mark.take(mark)
+        self.mark.take(mark)
         if self._screen.current:
             self._check_mark(self._screen.current)
 
     def _check_mark(self, receiver: Receiver) -> None:
         """A checked track of an earlier life has met its mark already, unless the crew has just taken a new one."""
-        is_old = self._state.was_checked and receiver.is_resumed and not self._mark.is_fresh(receiver.fixed_s)
+        is_old = self._state.was_checked and receiver.is_resumed and not self.mark.is_fresh(receiver.fixed_s)
         if receiver.is_resumed and self._beacons.is_echo_proven and (echo := self._beacons.own_echo):
             moved_m = self._model.bound_m_per_s * (receiver.fixed_s - echo.t_s)
-            receiver.is_proven |= moved_m <= OUTRUN_M and not self._mark.miss
-        if (is_old and not self._mark.miss) or self.speedometer.raised_m_per_s:
-            self._mark.void()
-        was_refuted = bool(self._mark.miss)
-        if self._mark.review(receiver) and (was_refuted or receiver.is_proven):
+            receiver.is_proven |= moved_m <= OUTRUN_M and not self.mark.miss
+        if self.speedometer.raised_m_per_s and not self.mark.is_awaited:
+            self.mark.void()
+        elif is_old and not self.mark.miss:
+            self.mark.retire()
+        was_refuted = bool(self.mark.miss)
+        if self.mark.review(receiver) and (was_refuted or receiver.is_proven):
             self._state.acquit(was_refuted)
 
     def _stamp(self, receiver: Receiver, now_s: float, tie_m: float) -> None:
-        model, verdict = self._model, self.verdict._replace(doubt_m=max(self.verdict.doubt_m, self._screen.stale_m))
+        model, verdict = self._model, self.verdict._replace(doubt_m=max(self.verdict.doubt_m, self._own_doubt_m))
         if (jump_m := self._state.common_jump_m) and not verdict.excluded:  # regions around it must hold both places
             verdict = Verdict.of(True, False, max(verdict.doubt_m, math.sqrt(TIED) * jump_m), disputed=True)
         tick = math.floor(now_s / model.round_s)
