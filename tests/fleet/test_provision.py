@@ -170,3 +170,14 @@ def test_the_handhelds_link_is_as_private_as_the_stakes(tmp_path):
 def test_no_plan_replaces_a_fleets_scenario(tmp_path):
     with pytest.raises(UserError, match="belongs to a fleet"):
         refuse_to_replace(fleet_of(tmp_path, ["a", "b"]), [], overwrite=True)
+
+
+def test_a_new_fleet_needs_marks_unless_the_crew_can_take_none(tmp_path):
+    start, vague = ("--start", "2027-07-03"), {"mark_sigma_m": 3.0}
+    refused = provision(tmp_path, *start, gps=vague)
+    assert refused.exit_code == 2 and "--unmarked" in refused.output
+    for name, options, gps in ("marked", (), {}), ("unmarked", ("--unmarked",), vague):
+        (folder := tmp_path / name).mkdir()
+        output = provision(folder, *start, *options, gps=gps).output
+        assert load_config(folder / "fleet" / "S1" / "stake.toml").told.needs_mark == (not options)
+        assert ("no place until a mark" in output) == (not options)

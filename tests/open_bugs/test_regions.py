@@ -21,15 +21,6 @@ def test_a_moved_group_on_few_links_is_named_within_30_rounds(tmp_path, request)
     assert {row["about"] for row in alarms if row["kind"] == "moved"} >= set(plot.ids[moved])
 
 
-def test_regions_hold_of_stakes_that_are_switched_off_before_the_fixes_have_shown_fast_ice(tmp_path, request):
-    plot = Plot(6, 4, lambda z: 14 + 0 * z, round_s=300, bound=28, receivers=6)
-    off, told = plot.fault("crash", 18, None, plot.select(plot.places.real > 0)), {"max_speed_m_per_day": 3.0}
-    scores = judged(plot.scenario(tmp_path, 110, fault=[off], datasheet={"terrain": told}), tmp_path / "run").scores
-    assert not scores.misleading.any()
-    expect_failure(request, "a last estimate grows by the stated bound")
-    assert scores.covered.mean(axis=1).min() >= 0.9
-
-
 def test_a_spur_keeps_its_true_side_though_its_only_beacon_lies(request):
     net, _ = spur_net()
     stake, lie = net.stakes["spur 3,2"], mirrored(net.places["spur 3,2"])

@@ -54,6 +54,7 @@ class Net:
         self._names = {address(name): name for name in places}
         self._rng = random.Random(seed)
         self._offsets_s = {name: ROUND_S * i / len(places) for i, name in enumerate(sorted(places, key=address))}
+        self.needs_marks = False
         self.marks = {name: self._mark(name) for name in self.gps & set(places)}
         for name in places:
             self.boot(name)
@@ -62,7 +63,8 @@ class Net:
         if wiped:
             self.disks[name] = MemoryDisk(name)
         told = name, 0.0, BOX, ROUND_S, self.sheet, self.without, self._replayed
-        config = StakeConfig(*told, mark=self.marks.get(name), just_planted=name not in self.stakes)
+        marking = {"mark": self.marks.get(name), "needs_mark": self.needs_marks}
+        config = StakeConfig(*told, **marking, just_planted=name not in self.stakes)
         self.stakes[name], self._inboxes[name] = Stake(config, self.disks[name], self.rounds * ROUND_S), []
         if not self.gps:  # nothing else could, and it would take no reading
             self.stakes[name].clock._prove()

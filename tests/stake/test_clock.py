@@ -482,6 +482,19 @@ def test_the_loss_of_both_disk_and_clock_leaves_regions_honest_and_only_the_epoc
     assert promises["honest"].holds and promises["widening"].counts.keys() <= {"epoch"}
 
 
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_the_epoch_of_every_placed_estimate_outlasts_the_loss_of_both_disk_and_clock(tmp_path, disk):
+    drawn = survey(Layout(30, gps=5, seed=3), 85)
+    some = {"ids": drawn.stakes.ids[:8]}
+    drawn.settings["fault"] = [clock(3600, some, reset=True), crash(3600, some, disk=disk)]
+    run_sim(load_scenario(drawn.write(tmp_path)), tmp_path / "run", 1)
+    rows = check_runs(tmp_path / "run", central=False).run.record.table("estimates").sort_by("t_s").to_pylist()
+    for stake in some["ids"]:
+        own = [row for row in rows if row["stake"] == stake]
+        placed = [row["epoch"] for row in own if row["t_s"] > 3600 and row["region"][0]["a"] < 100]
+        assert placed == sorted(placed) and placed[0] >= max(row["epoch"] for row in own if row["t_s"] < 3600)
+
+
 @pytest.mark.parametrize("first_round", [3, 8, 16, 30, 56])
 def test_the_budget_outlasts_the_loss_of_both_disk_and_clock(tmp_path, first_round):
     assert lose_disk_and_clock(tmp_path, first_round)["budget"].holds

@@ -99,8 +99,6 @@ def way_remarks(moment: Moment, ground: Ground, way: shapely.LineString) -> Iter
         yield f"Readings along the way are up to {_age_text(age_s)} old. A gap that has opened since may not show."
     else:
         yield "No range has been read along part of the way, so no gap would show there."
-    if weak := moment.weak_joint_text(way):
-        yield weak
     if silent := moment.silent_near(way):
         yield (
             f"The way passes {len(silent):,} silent stakes, unheard for up to {_age_text(silent.age_s.max())}, "

@@ -30,8 +30,9 @@ from icestake.field.past import Past
 from icestake.field.places import TIGHT_M, longest_axis_m
 from icestake.field.plan.terrain import Terrain, read_terrain
 from icestake.field.present import behind_s, is_abandoned, present_s, sure_s
+from icestake.field.shapes import polygons_of
 from icestake.field.speed_bound import with_raised_bound
-from icestake.field.unchecked import unproven_text, weak_joint_text
+from icestake.field.unchecked import LIVE_S, unchecked_ground, unproven_text
 from icestake.field.zones.bars import Bar, Lifts, bars_over, link_bars, pockets
 from icestake.field.zones.broken_links import (
     cut_since_s,
@@ -689,7 +690,16 @@ class Moment:
         if survey.news:
             unread = unread_links(self._unanswered, links, self.stakes.names, t_s)
             bars += [Bar(each.area, each.since_s) for each in link_bars(*unread, self._trail, shapely.Polygon())]
-        return bars
+        return bars + self._unchecked_bars
+
+    @cached_property
+    def _unchecked_bars(self) -> list[Bar]:
+        """An office may not have had a reading of every link in its first days."""
+        survey, t_s = self.survey, min(self.t_s, self.survey.latest_s)
+        if survey.news and t_s < LIVE_S:
+            return []
+        area = unchecked_ground(survey.links, self.places, survey.gps, t_s, survey.range_m, bool(survey.sheet.power))
+        return [Bar(each, -math.inf, shows_a_gap=False) for each in polygons_of(area)]
 
     @property
     def _unheard_bars(self) -> list[Bar]:
@@ -710,10 +720,6 @@ class Moment:
 
     def readings_age_s(self, way: shapely.LineString) -> float:
         return readings_age_s(way, self.survey.links, self.places, self.t_s, self.survey.range_m)
-
-    def weak_joint_text(self, way: shapely.LineString) -> str:
-        survey = self.survey
-        return weak_joint_text(way, survey.links, self.places, survey.gps, self.t_s, survey.range_m)
 
     def caution(self, crevasses: Sequence[Crevasse]) -> str:
         """What goes with every route."""

@@ -1,10 +1,10 @@
-"""Words for what a map rests on that no stake can check. See journal/project/regions-that-nothing-can-check.md."""
+"""What a map rests on that no stake can check. See journal/planning/ground-on-few-links-is-closed.md."""
 
 import numpy as np
 import shapely
 
 from icestake.field.links.histories import Histories
-from icestake.field.links.reading_age import link_ages_s
+from icestake.field.zones.bars import beside
 from icestake.stake.ports import DAY_S
 
 LIVE_S = 2 * DAY_S  # a link that works has a reading in every day
@@ -17,18 +17,20 @@ def unproven_text(count: int) -> str:
     )
 
 
-def weak_joint_text(
-    way: shapely.LineString, links: Histories, xy: np.ndarray, has_gps: np.ndarray, t_s: float, range_m: float
-) -> str:
-    """If the way enters a district that few links hold. `provision` refuses those, but goes by the planned links."""
-    from icestake.field.plan.joints import weak_parts  # slow to load
+def unchecked_ground(
+    links: Histories, xy: np.ndarray, has_gps: np.ndarray, t_s: float, range_m: float, is_on_batteries: bool
+) -> shapely.Geometry:
+    """What hangs on too few of the real links. `provision` refuses some of that, but goes by the planned ones.
 
-    is_live = link_ages_s(links, xy, t_s, range_m) <= LIVE_S
-    has_gps = np.pad(has_gps, (0, len(xy) - len(has_gps)))
-    for part in weak_parts(np.column_stack([links.a, links.b])[is_live], has_gps):
-        if shapely.dwithin(way, shapely.points(xy[part.rows]), range_m / 2).any():
-            return (
-                f"The way enters a district of {len(part.rows):,} stakes that has no receiver, and hangs on "
-                f"{len(part.joint)} links. One obstacle across those would move it unseen."
-            )
-    return ""
+    One obstacle could move such a district unseen. On batteries, a gap in a neck is also ranged too late.
+    """
+    from icestake.field.plan.joints import behind_weak_joints, in_necks  # slow to load
+
+    pairs = np.column_stack([links.a, links.b])
+    is_parted = np.hypot(*(xy[links.a] - xy[links.b]).T) > range_m  # an end without a place is not
+    pairs = pairs[(links.newest_s(t_s) >= t_s - LIVE_S) & ~is_parted]
+    is_closed = behind_weak_joints(pairs, np.pad(has_gps, (0, len(xy) - len(has_gps))))[pairs].any(axis=1)
+    if is_on_batteries:
+        is_closed |= in_necks(pairs, len(xy))
+    ends = xy[pairs[is_closed]]
+    return shapely.union_all(beside(ends[np.isfinite(ends).all(axis=(1, 2))], range_m))

@@ -139,7 +139,9 @@ class Stake:
         return not self._set_aside and self._transmitter.lend(size_bytes)
 
     def speak(self, ranges_m: Sequence[float | None]) -> Output:
-        return self._transmitter.end_wake(self._speak(self._transmitter.end_exchanges(ranges_m)))
+        output = self._transmitter.end_wake(self._speak(self._transmitter.end_exchanges(ranges_m)))
+        estimate = self.life.locator.publisher.with_headroom(output.estimate, self._clock.now_s)
+        return output if estimate is output.estimate else output._replace(estimate=estimate)
 
     def _speak(self, ranges_m: Sequence[float | None]) -> Output:
         planner, relay, life, now_s = self._planner, self._relay, self.life, self._clock.now_s

@@ -19,6 +19,9 @@ def test_a_running_stake_says_whether_its_mark_fits_and_keeps_it_through_a_resta
     scenario = support.make(tmp_path, [{"x": X, "y": Y, "z": 800, "gps": 1}], {}, duration_s=DAY_S, **keys)
     with closing(Bench(tmp_path, scenario, 120)) as bench:
         (computer,) = bench.computers
+        computer.kill()
+        computer.config.write_text("needs_mark = true\n" + computer.config.read_text())
+        computer.boot()
 
         def mark(north_m):
             lon, lat = pyproj.Transformer.from_crs(32632, 4326, always_xy=True).transform(X, Y + north_m)
@@ -37,7 +40,7 @@ def test_a_running_stake_says_whether_its_mark_fits_and_keeps_it_through_a_resta
             return "gps" in [each["kind"] for each in report["alarms"]]
 
         wait(lambda report: report["devices"]["gps"] == "working")
-        assert "none" in computer.reports[-1]["mark"]
+        wait(lambda report: report["awaits_mark"] and "NOT USED" in report["mark"])
         text, code = mark(20)
         assert code != 0 and "DOES NOT FIT" in text and " m south of it" in text
         wait(has_alarm)
@@ -46,4 +49,4 @@ def test_a_running_stake_says_whether_its_mark_fits_and_keeps_it_through_a_resta
         wait(lambda report: report["is_refuted"] and has_alarm(report))
         text, code = mark(0)
         assert code == 0 and "fits" in text
-        wait(lambda report: not has_alarm(report))
+        wait(lambda report: not (has_alarm(report) or report["awaits_mark"]))

@@ -13,6 +13,7 @@ from tests.engines.device.conftest import CONFIG
 from tests.engines.device.test_station import icestake
 
 NAME, SECRET, KEY = 'survey = "east"\n', f'secret = "{32 * "a"}"\n', f'office_key = "{64 * "a"}"\n'
+SCARCE = "\n[radio]\nbudget_bytes_per_hour = 1200\n"
 STARTED = 7
 
 
@@ -39,8 +40,9 @@ def udp(host):
         (NAME + KEY + CONFIG, 'secret = "TEXT"'),
         (CONFIG, 'survey = "NAME"'),
         (NAME + udp("192.0.2.1"), "private_link"),
+        (NAME + SECRET + CONFIG + SCARCE, "round_s = 120"),
     ],
-    ids=["no name", "an address", "a host's name", "provisioned by 0.9.0", "written by hand", "by hand, an address"],
+    ids=["no name", "an address", "a host's name", "by 0.9.0", "written by hand", "by hand, an address", "scarce"],
 )
 def test_a_stake_refuses_unsafe_settings(start, text, remedy):
     for _ in range(2):
@@ -53,8 +55,9 @@ def test_a_stake_refuses_unsafe_settings(start, text, remedy):
         NAME + "unsigned = true" + CONFIG,
         NAME + SECRET + udp("[::1]"),
         NAME + SECRET + udp("192.0.2.1") + "private_link = true",
+        NAME + SECRET + "scarce_radio = true" + CONFIG + SCARCE,
     ],
-    ids=["unsigned", "loopback", "private"],
+    ids=["unsigned", "loopback", "private", "scarce"],
 )
 def test_it_starts_with_safe_ones_or_those_that_are_meant(start, text):
     assert start(text).exit_code == STARTED

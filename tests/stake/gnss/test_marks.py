@@ -9,7 +9,8 @@ from icestake.cli import main
 from icestake.stake.gnss.mark_check import MarkCheck
 from icestake.stake.gnss.receiver import Receiver
 from icestake.stake.model import model_of
-from icestake.stake.ports import DAY_S, DataSheet, Fix, Mark, TerrainSheet
+from icestake.stake.ports import DAY_S, DataSheet, Fix, Mark, StakeConfig, TerrainSheet
+from icestake.storage.memory import MemoryDisk
 from icestake.world import instruments
 from icestake.world.settings import REALISTIC
 from tests.stake.net import BOX, MODEL, Net, grid
@@ -199,3 +200,54 @@ def test_a_first_map_on_unproven_receivers_waits_until_word_could_have_crossed_t
         del net.stakes[name]
         net.boot(name, wiped=True)
     assert least <= next(number for number in range(most) if net.run(1).is_open("1,1"))
+
+
+def new_fleet(marks):
+
+    net = Net(grid(3), gps=("0,0", "0,2", "2,0", "2,2"))
+    true_marks, net.marks, net.needs_marks = net.marks, marks(net.marks), True
+    for name in net.stakes.copy():
+        del net.stakes[name]
+        net.boot(name, wiped=True)
+    return net, true_marks
+
+
+def aged(marks):
+    return {name: mark._replace(t_s=-5 * DAY_S) for name, mark in marks.items()}
+
+
+@pytest.mark.parametrize("marks", [lambda _: {}, aged], ids=["none", "too old"])
+def test_a_new_fleet_gives_no_place_from_receivers_that_no_mark_has_proven(marks):
+    net, true_marks = new_fleet(marks)
+    net.run(25)
+    for name in net.places:
+        net.boot(name)
+    net.run(25)
+    assert min(output.estimate.region[0].a for outputs in net.outputs.values() for output in outputs) > 1000
+    assert ("unproven", True) in [alarm[1:] for output in net.outputs["0,0"] for alarm in output.alarms]
+    for name, mark in true_marks.items():
+        net.stakes[name].take_mark(mark._replace(t_s=60.0 * net.rounds))
+    assert all(map(net.run(25).is_open, net.places))
+
+
+@pytest.mark.parametrize("wiped", [False, True])
+def test_a_new_fleet_goes_on_with_receivers_whose_proofs_have_lapsed(wiped):
+    net, _ = new_fleet(dict)
+    net.run(15).rounds += 3 * 1440
+    for name in net.places:
+        net.boot(name, wiped)
+    assert all(map(net.run(50).is_open, net.places))
+
+
+def test_a_faint_miss_gives_one_fixed_doubt_that_outlasts_a_restart_and_ends_with_a_better_mark():
+    config, disk = StakeConfig("a", 0.0, BOX, 60.0, DataSheet(), mark=Mark(0.0, 0.0, 0.0)), MemoryDisk("a")
+    doubts_m = []
+    for away_m, from_s in (1.0, 0), (1.7, 0), (2.2, 0), (2.2, 3 * 86400):
+        (check := MarkCheck(MODEL, config.mark)).recall(config, disk)
+        receiver = Receiver(MODEL)
+        for t_s in range(from_s, from_s + 40_000, 600):
+            reviewed(check, receiver, t_s, 1j * away_m)
+        doubts_m.append(check.doubt_m)
+    assert doubts_m[0] == 0 and 1 < doubts_m[1] == doubts_m[2] == doubts_m[3]
+    check.take(Mark(t_s, 0.0, 2.0))
+    assert check.review(receiver) and not check.doubt_m

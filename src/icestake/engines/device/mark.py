@@ -39,7 +39,7 @@ def finding_text(finding: MarkFinding, has_mark: bool) -> str:
         )
     if finding.doubt_m:
         return (
-            f"fits only roughly, so the receiver counts as up to {finding.doubt_m:.1f} m worse. Later fixes may end "
+            f"fits only roughly, so the receiver gets a further doubt of {finding.doubt_m:.1f} m. Later fixes may end "
             "that. If it lasts for an hour, take the mark again, and check that both receivers give WGS84"
         )
     if finding.is_proven:

@@ -3,6 +3,7 @@
 Ranges that are all too long fit a district that stands further off, so no stake could tell. Only a layout can.
 """
 
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -17,6 +18,7 @@ from icestake.record.inverse import factorise
 from icestake.world.tables import Stakes
 
 JOINT_LINKS = 8  # see journal/planning/weak-joints-are-refused.md
+NECK_LINKS = 4  # on batteries, a gap across fewer can wait 30 rounds for its first ranging
 DISTRICT_STAKES = 10  # on a grid, fewer stakes than this in a corner have under `JOINT_LINKS` too
 CHECKED_HOPS = 4  # a receiver this near to another cannot move its district alone, however few its links
 _TRIED_PLACES = 64
@@ -55,19 +57,47 @@ def refuse_weak_joints(stakes: Stakes, range_m: float, source: object) -> None:
 
 
 def weak_parts(links: np.ndarray, has_gps: np.ndarray) -> list[Part]:
-    """Districts without a receiver that too few links join to the rest.
+    """Districts without a receiver that too few links join to the rest. Of two that are nested, only the outer."""
+    is_taken, found = np.zeros(len(has_gps), bool), []
+    for rows in _districts(links, has_gps, _is_placeable(links, has_gps), JOINT_LINKS):
+        if not is_taken[rows].any():
+            is_taken[rows] = True
+            found.append(Part(np.array(rows), links[_is_joint(links, rows)]))
+    return found
 
-    It is a sweep cut: if a current flows from every stake to the receivers, the potential steps at a narrow joint.
+
+def behind_weak_joints(links: np.ndarray, has_gps: np.ndarray) -> np.ndarray:
+    """For each stake, whether it is in any such district."""
+    is_behind = np.zeros(len(has_gps), bool)
+    for rows in _districts(links, has_gps, _is_placeable(links, has_gps), JOINT_LINKS):
+        is_behind[rows] = True
+    return is_behind
+
+
+def in_necks(links: np.ndarray, count: int) -> np.ndarray:
+    """For each link, whether it is one of the few between two districts, with receivers or without."""
+    piece, is_in_neck = pieces(count, links), np.zeros(len(links), bool)
+    is_root, sizes = np.zeros(count, bool), np.bincount(piece)[piece]
+    is_root[np.unique(piece, return_index=True)[1]] = True
+    for rows in _districts(links, is_root, sizes >= 2 * DISTRICT_STAKES, NECK_LINKS):
+        if sizes[rows[0]] - len(rows) >= DISTRICT_STAKES:
+            is_in_neck |= _is_joint(links, rows)
+    return is_in_neck
+
+
+def _districts(links: np.ndarray, is_root: np.ndarray, is_judged: np.ndarray, joint_links: int) -> Iterator[list[int]]:
+    """Those that fewer links than that part from the roots. Each list is valid only until the next.
+
+    It is a sweep cut: if a current flows from every stake to the roots, the potential steps at a narrow joint.
     """
-    count, free = len(has_gps), np.flatnonzero(~has_gps & _is_placeable(links, has_gps))
+    count, free = len(is_root), np.flatnonzero(~is_root & is_judged)
     if len(free) < DISTRICT_STAKES:
-        return []
+        return
     graph = _graph(links, count)
     grounded = (diags_array(graph.sum(axis=1)) - graph).tocsr()[free][:, free]
     order = free[np.argsort(-factorise(grounded).solve(np.ones(len(free))), kind="stable")].tolist()
     starts, peers = graph.indptr.tolist(), graph.indices.tolist()
     label, members, cut = [-1] * count, dict[int, list[int]](), dict[int, int]()
-    is_taken, found = np.zeros(count, bool), []
     for row in order:
         beside = [label[peer] for peer in peers[starts[row] : starts[row + 1]]]
         joined = sorted({each for each in beside if each >= 0}, key=lambda each: -len(members[each]))
@@ -78,11 +108,13 @@ def weak_parts(links: np.ndarray, has_gps: np.ndarray) -> list[Part]:
             for member in members[each]:
                 label[member] = own
             members[own] += members.pop(each)
-        if cut[own] < JOINT_LINKS and len(rows := members[own]) >= DISTRICT_STAKES and not is_taken[rows].any():
-            is_taken[rows] = True
-            is_inside = np.isin(links, rows)
-            found.append(Part(np.array(rows), links[is_inside[:, 0] != is_inside[:, 1]]))
-    return found
+        if cut[own] < joint_links and len(members[own]) >= DISTRICT_STAKES:
+            yield members[own]
+
+
+def _is_joint(links: np.ndarray, rows: list[int]) -> np.ndarray:
+    is_inside = np.isin(links, rows)
+    return np.not_equal(is_inside[:, 0], is_inside[:, 1])
 
 
 def _graph(links: np.ndarray, count: int) -> csr_array:

@@ -20,6 +20,7 @@ _ENTRY = struct.Struct("<7d")
 _WAKE = struct.Struct("<2d")
 _LEAD = Slot("clock lead", "<d")
 UNPROVEN = Slot("unproven evidence", "<?")  # it has a row while the newest evidence bears a date that nothing proved
+BEHIND = Slot("epoch behind", "<?")  # likewise while the epoch has yet to catch up with a later time that was taken
 
 
 class Entry(NamedTuple):

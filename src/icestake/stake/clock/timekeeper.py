@@ -67,10 +67,12 @@ class Timekeeper:
         budget_s = given_s(radio, model.round_s) if budget_s is None else budget_s
         entry, is_guess = logbook.at_boot(disk, clock_s, model, self.tolerance_s, budget_s)
         self.now_s, self._offset_s, epoch, self._doubt_s, self._blind_s, self._budget_from_s, self._first_s = entry
-        # The epoch never follows the neighbours' time, which a lost disk would forget. It counts on from the
+        # The epoch follows no unproven time of others, which a lost disk would forget. It counts on from the
         # clock, and first waits at a value that no earlier life with a sound clock can have passed.
         ahead_s = self._lease_s + 2 * radio.clock_error_s + self.tolerance_s
         self._least_epoch, self._epoch_from_s = max(epoch, clock_s + ahead_s), max(epoch - ahead_s, clock_s)
+        self._ahead_s, self._was_planted = ahead_s, not budget_s
+        self._is_epoch_behind = bool(logbook.BEHIND.load(disk))
         self._boot_clock_s = clock_s  # as the clock is now set
         self._timer_s = self._slew_s = self._kept_from_s = 0.0
         self._is_proven = False  # until a receiver's date, or a neighbour's proven time, agrees with it
@@ -246,6 +248,9 @@ class Timekeeper:
             return False
         self._shift(best.time_s - self.now_s)
         self._has_gone_back |= best.time_s < self.now_s
+        if best.time_s > self.now_s and not (self._was_planted or self._is_epoch_behind):
+            self._is_epoch_behind = True  # a disk that is lost may have seen that later time
+            logbook.BEHIND.store(self._disk, [(True,)])
         self.now_s = best.time_s
         poll.change(self._origin_s, best.clocks, self._round)
         self._kept_from_s = self._timer_s - (best.kept_s if best.backing else min(best.kept_s, own.kept_s))
@@ -307,8 +312,17 @@ class Timekeeper:
             wider = estimate.carried(0.0, 0.0, more_m - spent_m)
             cause = "clock" if 3 * more_m > estimate.region[0].a else estimate.cause
             estimate = wider._replace(age_s=age_s, slack_m=estimate.slack_m - spent_m, cause=cause)
+        if self._is_epoch_behind and self._is_proven:
+            self._catch_up()
         epoch = math.floor(max(self._least_epoch, self._epoch_from_s + self._timer_s))
         return estimate if epoch == estimate.epoch else estimate._replace(epoch=epoch)
+
+    def _catch_up(self) -> None:
+        """Takes the epoch that a sound clock would have had at a boot now."""
+        self._least_epoch = max(self._least_epoch, self.now_s + self._ahead_s)
+        self._epoch_from_s, self._is_epoch_behind = max(self._epoch_from_s, self._origin_s), False
+        self._save()
+        logbook.BEHIND.store(self._disk, [])
 
     def _ticks_off(self, message: wire.Message) -> float:
         return abs(math.remainder(message.tick - message.t_s / self._tick_s, wire.ALL_TICKS)) if message.tick else 0.0

@@ -53,8 +53,8 @@ class MarkCheck:
 
     @property
     def doubt_m(self) -> float:
-        """The same for every faint miss, so no region is computed from a mark."""
-        return self._faint_m * self._is_faint
+        """On each axis. It is the same for every faint miss, so no region is computed from a mark."""
+        return self._faint_m / math.sqrt(2.0) * self._is_faint
 
     def take(self, mark: Mark) -> None:
         """The crew has marked the stake again."""

@@ -6,10 +6,11 @@ from collections import defaultdict
 from icestake.stake.bootstrap.anchors import Anchors
 from icestake.stake.bp.choice import Choice
 from icestake.stake.bp.process_noise import Slip
-from icestake.stake.gnss.speedometer import open_m_per_s
+from icestake.stake.gnss.speedometer import FASTEST_ICE_M_PER_S, open_m_per_s
 from icestake.stake.model import Model
 from icestake.stake.ports import Ellipse, Estimate, Explanation
 from icestake.stake.publish import slack
+from icestake.stake.publish.headroom import Headroom
 from icestake.stake.publish.monitors import Drawn, Monitors
 from icestake.stake.publish.region import Effect, Lobes, reach_m, region, snap
 from icestake.stake.publish.velocity import VelocityFit
@@ -19,6 +20,7 @@ ASIDE = 0.5  # ... or, between fixes, if it is wider or lies this share of the r
 CUT_OFF_ROUNDS = 18  # without news of any GPS stake for this long, the neighbours' word is only an echo
 SILENT_M = 0.11  # a region is carried as for a silence after that long, or if ice could move further than in a sleep
 BOX_GROWTH = 3.0  # speed bounds: faster than any region can move and grow
+BOX_MARGIN_M = 900.0  # by which the circle passes any place
 OUTGROWN = 0.4  # of its largest finding: a region that has grown by more has that growth as its cause
 _SPEED_GRID = 2**30
 _new = tuple.__new__  # a named tuple's own constructor costs several times as much
@@ -50,6 +52,8 @@ class Publisher:
         self.tilt_m = 0.0  # the last fresh region's allowance for fixed altitudes
         self._fastest_m_per_s = model.bound_m_per_s  # the highest bound that any region has grown by
         self._first_s = math.inf  # of this life's first estimate
+        self._headroom, self._open = Headroom(model, self._silent_s), (-math.inf, 0.0)  # as of this newest fix
+        self._beyond_m = 0.0  # by which an earlier life's last row may have passed the circle
         self.withheld: Lobes = ()  # the belief's region, while it is not tied firmly enough to publish
         self._drawn = self._fresh_drawn = Drawn("no place", (), [])  # for `_last`, and for the newest fresh estimate
         self._outgrown_m = math.inf  # the semi-axis of `_last` from which its cause is ...
@@ -57,6 +61,8 @@ class Publisher:
 
     def publish(self, now_s: float, heard: bool) -> Estimate:
         model, modes, epoch = self._model, self._belief.modes, max(math.floor(now_s), 0)
+        if self._first_s == math.inf:
+            self._beyond_m = max(FASTEST_ICE_M_PER_S * (now_s - self.evidence_s) - BOX_MARGIN_M, 0.0)
         self._first_s = min(self._first_s, now_s)
         if self._widen and self._last and modes and modes[0].assessed_s <= self.evidence_s:  # published already
             return self.carry(now_s)
@@ -93,6 +99,15 @@ class Publisher:
         if fresh:
             largest_m = max(each.length_m for each in self._drawn.findings if each.source == fresh.cause)
             self._outgrown_m = fresh.region[0].a + OUTGROWN * min(largest_m, self._fresh_reach_m)
+
+    def with_headroom(self, estimate: Estimate, now_s: float) -> Estimate:
+        """Takes each wake's estimate as it leaves the stake. See `Headroom`."""
+        beacons, excess = self._anchors.beacons, 0.0
+        if self._last and self._widen and not self._is_silent:
+            if self._open[0] != beacons.fixed_s:
+                self._open = beacons.fixed_s, _motion(0j, self._open_m_per_s)[2]
+            excess = max(self._open[1] - beacons.bound_m_per_s, 0.0)
+        return self._headroom.widen(estimate, now_s, excess)
 
     def explain(self) -> Explanation:
         """Why the last region has its size."""
@@ -131,7 +146,7 @@ class Publisher:
         return self._last
 
     def _circle_m(self, now_s: float) -> float:
-        return self._model.box_radius_m + 1.0 + 1.01 * BOX_GROWTH * self._fastest_m_per_s * now_s
+        return self._model.box_radius_m + self._beyond_m + 1.0 + 1.01 * BOX_GROWTH * self._fastest_m_per_s * now_s
 
     def _carried(self, last: Estimate, dt: float, epoch: int, age_s: float) -> Estimate:
         more_m = last.growth_m_per_s * dt * 0.001 + 1e-6  # against rounding, and a timer that runs slow
