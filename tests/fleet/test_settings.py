@@ -260,6 +260,14 @@ def test_a_replacement_gets_what_its_fleet_has_even_after_a_change(fleet, has_ow
     assert load_config(spare) == provisioned and provisioned.office_key
 
 
+def test_a_replacement_holds_the_newest_notice_before_it_has_heard_anyone(fleet):
+    settings(fleet, f"{BOUND}=6")
+    words = ["stake", str(spare := fleet.parent / "spare.toml"), "--write", "S1", "--data", str(fleet.parent / "data")]
+    assert "notices" in CliRunner().invoke(main, [*words, "--scenario", str(fleet / "scenario.toml")]).output
+    updates = Updates(partial(load_config, spare), Clock(), spare=spare.parent / "notices", is_stake=True)
+    assert updates.report()["settings"]["notice"] == 1
+
+
 def test_no_replacement_is_written_from_a_fleets_scenario_alone(fleet):
     for path in list(fleet.glob("*/stake.toml")):
         path.unlink()

@@ -113,7 +113,7 @@ def _write(path: Path, stake_id: str, scenario: str | None, devices: dict[str, s
     from icestake.engines.device.vetting import risks_of
     from icestake.files import write_whole
     from icestake.fleet.provision import mode_of
-    from icestake.fleet.replacement import stake_text
+    from icestake.fleet.replacement import add_notice, stake_text
 
     if scenario is None:
         raise click.UsageError("--write needs --scenario")
@@ -123,12 +123,15 @@ def _write(path: Path, stake_id: str, scenario: str | None, devices: dict[str, s
         text = stake_text(scenario, stake_id, devices)
         write_whole(path, text.encode(), mode_of(text))
         ports = (config := load_config(path)).devices
+        notice = add_notice(scenario, config, path)
     except OSError as error:
         raise UserError(f"cannot write {path}: {error.strerror}") from error
     except UserError:
         path.unlink(missing_ok=True)
         raise
     click.echo(f"Wrote {path}, with the radio at {ports.radio} and {f'GPS at {ports.gps}' if ports.gps else 'no GPS'}.")
+    if notice:
+        click.echo(f"The fleet's settings have changed, so keep the folder {notice.parent} beside that file.")
     if ports.gps and config.told.needs_mark:
         click.echo("Its receiver gives no place until you have entered its mark, with `icestake mark`.")
     if not config.office_key:

@@ -7,10 +7,14 @@ from itertools import compress
 from pathlib import Path
 from typing import Any
 
-from icestake.engines.device.config import StakeFile, config_text, shared_settings
+from icestake.engines.device.config import Config, StakeFile, config_text, shared_settings
+from icestake.engines.device.notice import SUFFIX
+from icestake.engines.device.updates import SPARE_FOLDER
 from icestake.errors import UserError
+from icestake.files import make_folder, write_whole
 from icestake.fleet.folder_names import coded_name
 from icestake.fleet.provision import PROVISIONED, STAKE_FILE, Devices, planting_places, receipt_setting
+from icestake.fleet.settings import newest_notice
 from icestake.office.authority import KEY_FILE, NotTheOfficeError, private_key
 from icestake.stake.gnss.mark_check import can_prove
 from icestake.world.document import read_bytes, read_document
@@ -46,6 +50,16 @@ def stake_text(source: str, stake_id: str, devices: Devices) -> str:
         with suppress(NotTheOfficeError):
             shared = receipt_setting(private_key(fleet / KEY_FILE, shared["office_key"]), stake_id) | shared
     return config_text(scenario, stake_id, usual | dict(devices), shared)
+
+
+def add_notice(source: str, config: Config, path: Path) -> Path | None:
+    """Puts the fleet's newest notice beside a stake's new file, since all its neighbours may be new too."""
+    fleet = Path(source) if Path(source).is_dir() else Path(source).parent
+    if not (config.office_key and (notice := newest_notice(fleet, config.office_key)).number):
+        return None
+    make_folder(folder := path.parent / SPARE_FOLDER)
+    write_whole(copy := folder / config.disk.with_suffix(SUFFIX).name, notice.signed)
+    return copy
 
 
 def _file_of(fleet: Path, stake_id: str) -> Path | None:

@@ -129,6 +129,10 @@ def _key(digits: bytes, public: str | None, fleet: Path) -> Ed25519PrivateKey:
     return key
 
 
+def newest_notice(fleet: Path, office_key: str) -> Notice:
+    return max(_notices(fleet, bytes.fromhex(office_key)), key=lambda each: each.rank, default=NONE)
+
+
 def _notices(fleet: Path, public: bytes) -> list[Notice]:
     notices = {path: _read(path, public) for path in listed(fleet, f"*{SUFFIX}")}
     for (path, notice), (other_path, other) in permutations(notices.items(), 2):

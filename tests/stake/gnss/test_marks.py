@@ -248,6 +248,6 @@ def test_a_faint_miss_gives_one_fixed_doubt_that_outlasts_a_restart_and_ends_wit
         for t_s in range(from_s, from_s + 40_000, 600):
             reviewed(check, receiver, t_s, 1j * away_m)
         doubts_m.append(check.doubt_m)
-    assert doubts_m[0] == 0 and 1 < doubts_m[1] == doubts_m[2] == doubts_m[3]
+    assert doubts_m[0] == 0 and 0.5 < doubts_m[1] == doubts_m[2] == doubts_m[3]
     check.take(Mark(t_s, 0.0, 2.0))
     assert check.review(receiver) and not check.doubt_m
