@@ -18,10 +18,11 @@ from icestake.stake.core.particles import PARTICLES
 from icestake.stake.gnss.charge import Charge
 from icestake.stake.gnss.disputes import Disputes
 from icestake.stake.gnss.kriging import BOUND_DEVIATIONS
+from icestake.stake.gnss.mark_check import MarkCheck
 from icestake.stake.gnss.receiver import Track
 from icestake.stake.gnss.station import Station
 from icestake.stake.ledger.disk import Changes, Disk, DiskError
-from icestake.stake.ledger.slot import store
+from icestake.stake.ledger.slot import Slot, store
 from icestake.stake.model import Model
 
 VERSION = 3
@@ -111,6 +112,24 @@ class KeptDispute:
                 self._stored = state
 
 
+class KeptMark:
+    """What a receiver's mark has shown, or has yet to. The ice may have outrun the mark by the next life."""
+
+    SLOT = Slot("mark check", "<??")
+
+    def __init__(self, check: MarkCheck, disk: Disk) -> None:
+        self._check, self._disk, self._stored = check, disk, (False, False)
+        for is_awaited, is_faint in self.SLOT.load(disk):
+            check.inherit(is_awaited, is_faint)
+            self._stored = is_awaited, is_faint
+        if check.has_mark:
+            self.update()
+
+    def update(self) -> None:
+        if (standing := self._check.standing) != self._stored and self.SLOT.store(self._disk, [standing]):
+            self._stored = standing
+
+
 class ReceiverAlarm:
     """The `gps` alarm, and the charge behind it. A restart does not mend a receiver."""
 
@@ -129,9 +148,11 @@ class ReceiverAlarm:
         if charge and has_moved:
             charge = charge._replace(jump=0j)
         station.inherit(charge, self._frozen_at)
+        self._kept_mark = KeptMark(station.mark, disk)
 
     def update(self) -> bool:
         """Returns whether it is raised. One from an earlier life stands until this life has cleared the receiver."""
+        self._kept_mark.update()
         self._inherited &= not self._station.cleared
         raised, charge, stored = self._inherited or self._station.alarm, self._station.charge, self._stored
         is_like = charge.is_like(stored) if charge and stored else charge is stored

@@ -91,7 +91,7 @@ class Incarnation:
         vigil = Vigil(neighbours, ledger.means, budget, self._speaker, model)
         mark = config.mark if config.mark and config.mark.t_s > self._moved_s else None
         self.anchors = anchors = Anchors(neighbours, outbox, model, first_frame_id, mark)
-        anchors.station.mark.recall(config, disk)
+        anchors.station.mark.demand(config)
         self._failure_detector = FailureDetector(
             neighbours, anchors.beacons, outbox, alarms, disk, model, None if move else now_s
         )

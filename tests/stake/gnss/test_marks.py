@@ -6,10 +6,11 @@ from click.testing import CliRunner
 
 from benchmarks.receivers import named
 from icestake.cli import main
+from icestake.stake.checkpoint import KeptMark
 from icestake.stake.gnss.mark_check import MarkCheck
 from icestake.stake.gnss.receiver import Receiver
 from icestake.stake.model import model_of
-from icestake.stake.ports import DAY_S, DataSheet, Fix, Mark, StakeConfig, TerrainSheet
+from icestake.stake.ports import DAY_S, DataSheet, Fix, Mark, TerrainSheet
 from icestake.storage.memory import MemoryDisk
 from icestake.world import instruments
 from icestake.world.settings import REALISTIC
@@ -240,14 +241,21 @@ def test_a_new_fleet_goes_on_with_receivers_whose_proofs_have_lapsed(wiped):
 
 
 def test_a_faint_miss_gives_one_fixed_doubt_that_outlasts_a_restart_and_ends_with_a_better_mark():
-    config, disk = StakeConfig("a", 0.0, BOX, 60.0, DataSheet(), mark=Mark(0.0, 0.0, 0.0)), MemoryDisk("a")
-    doubts_m = []
+    disk, doubts_m = MemoryDisk("a"), []
     for away_m, from_s in (1.0, 0), (1.7, 0), (2.2, 0), (2.2, 3 * 86400):
-        (check := MarkCheck(MODEL, config.mark)).recall(config, disk)
-        receiver = Receiver(MODEL)
+        kept, receiver = KeptMark(check := MarkCheck(MODEL, Mark(0.0, 0.0, 0.0)), disk), Receiver(MODEL)
         for t_s in range(from_s, from_s + 40_000, 600):
             reviewed(check, receiver, t_s, 1j * away_m)
+        kept.update()
         doubts_m.append(check.doubt_m)
     assert doubts_m[0] == 0 and 0.5 < doubts_m[1] == doubts_m[2] == doubts_m[3]
     check.take(Mark(t_s, 0.0, 2.0))
     assert check.review(receiver) and not check.doubt_m
+
+
+@pytest.mark.parametrize("seed", [105, 109])
+def test_regions_hold_an_offset_that_most_receivers_share_and_that_their_marks_barely_show(tmp_path, seed):
+    plot, offset = Plot(10, 4, lambda z: 0.5 + 0 * z, receivers=8, seed=seed), 2.5 * np.exp(2.4j * seed)
+    wrong = plot.select(np.flatnonzero(plot.gps)[:6])
+    fault = plot.fault("gps_error", 0, None, wrong, offset_m=[offset.real, offset.imag])
+    assert judged(plot.scenario(tmp_path, 60, fault=[fault]), tmp_path / "run").promises["honest"].holds

@@ -12,8 +12,6 @@ import math
 
 from icestake.stake.gnss.fix_gate import CONFIRMED, GATE
 from icestake.stake.gnss.receiver import Receiver, slow_m2
-from icestake.stake.ledger.disk import Disk
-from icestake.stake.ledger.slot import Slot
 from icestake.stake.model import Model
 from icestake.stake.ports import GpsSheet, Mark, StakeConfig
 
@@ -21,7 +19,6 @@ OUTRUN_M = 1.5  # once the ice may have moved so far, an error of 4 m could pass
 SURE = 5.0  # standard deviations: a sound receiver misses its mark by so many four times in a million
 FAINT = 2.3  # deviations of a first fix: one in 14 misses by so many, and one in 100 still does after ...
 TRIED_FIXES = 6  # ... this many fixes
-_STANDING = Slot("mark check", "<??")  # whether it awaits its first proof, and whether it missed faintly
 
 
 class MarkCheck:
@@ -35,26 +32,29 @@ class MarkCheck:
         self._track: Receiver | None = None
         self._first_s, self._last_tried = 0.0, 0  # the time of that track's first fix, and the count of its last to try
         self.misdated_s = 0.0  # by which the receiver's own time and the stake's differ. Either may be right
-        self._disk: Disk | None = None
-        self._stored = False, False
+        self._is_demanded = False
 
-    def recall(self, config: StakeConfig, disk: Disk) -> None:
+    def demand(self, config: StakeConfig) -> None:
         """A blank disk that has a mark, and no word of its planting, may have lost a proof with its predecessor."""
-        rows, self._disk = _STANDING.load(disk), disk
-        self._stored = was_awaited, self._is_faint = rows[0] if rows else self._stored
-        self.is_awaited = config.needs_mark and (was_awaited if rows else config.just_planted or not config.mark)
-        if config.mark:
-            self._store()
+        self._is_demanded = config.needs_mark
+        self.is_awaited = config.needs_mark and (config.just_planted or not config.mark)
 
-    def _store(self) -> None:
-        standing = self.is_awaited, self._is_faint
-        if standing != self._stored and self._disk and _STANDING.store(self._disk, [standing]):
-            self._stored = standing
+    @property
+    def standing(self) -> tuple[bool, bool]:
+        """What a later life must `inherit`."""
+        return self.is_awaited, self._is_faint
+
+    def inherit(self, is_awaited: bool, is_faint: bool) -> None:
+        self.is_awaited, self._is_faint = is_awaited and self._is_demanded, is_faint
 
     @property
     def doubt_m(self) -> float:
         """On each axis. It is the same for every faint miss, so no region is computed from a mark."""
         return self._faint_m / math.sqrt(2.0) * self._is_faint
+
+    @property
+    def has_mark(self) -> bool:
+        return self._mark is not None
 
     def take(self, mark: Mark) -> None:
         """The crew has marked the stake again."""
@@ -90,7 +90,6 @@ class MarkCheck:
         if mark and (is_open or is_tried) and receiver.fixes <= self._last_tried and self.is_fresh(self._first_s):
             self._is_faint = abs(receiver.track(self._first_s).position - complex(mark.x, mark.y)) > self._faint_m
         self.is_awaited &= not receiver.is_proven
-        self._store()
         return bool(mark) and is_open and not self.miss
 
     def _test(self, receiver: Receiver, mark: Mark) -> None:
