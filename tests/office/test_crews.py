@@ -3,10 +3,13 @@
 import pytest
 import shapely
 
+from icestake.engines.sim import run_sim
 from icestake.field.zones.hazard_files import read_hazards, record_hazard, withdraw_hazard
 from icestake.office.news import News
 from icestake.record.run import open_run
+from icestake.world.scenario import load_scenario
 from tests.office.desk import READINGS, START, Desk
+from tests.office.surveys import grid, icestake, rows_of
 
 TABLE = "t_s,a,b,range_m\n3600,s0,s1,45.25\n2026-07-03T04:00+02:00,s1,s0,47.5\n"
 TAPED = [(3600.0, 45.25, 1), (7200.0, 47.5, 1)]
@@ -38,6 +41,18 @@ def test_a_table_with_a_slip_is_named_by_its_line_and_none_of_it_is_taken(desk, 
     (desk.root / "tape.csv").write_text(TABLE + row)
     result = desk.take("tape.csv")
     assert result.exit_code == 1 and cause in result.output and not desk.held()
+
+
+@pytest.mark.parametrize("day", [0.5, 100])
+def test_an_emulated_office_takes_no_tape_from_after_its_run(tmp_path, day):
+    path = grid(tmp_path, 2, 2, [0], [0], duration_s=3 * 3600)
+    run_sim(load_scenario(path), tmp_path / "run", 1)
+    (tape := tmp_path / "tape.csv").write_text(f"t_s,a,b,range_m\n{day * 86400},s0,s1,45\n")
+    result = icestake("import", tape, tmp_path / "run" / "office", "--scenario", path, "--out", tmp_path / "office")
+    is_taken = any(row["reading"].startswith("tape-") for row in rows_of(tmp_path / "office", "acks"))
+    assert (result.exit_code, is_taken, "in the future" in result.output) == ((0, True, False), (1, False, True))[
+        day > 1
+    ]
 
 
 def test_a_table_that_is_only_found_in_a_folder_is_named_and_left(desk):

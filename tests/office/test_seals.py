@@ -63,7 +63,7 @@ def test_a_provisioned_stake_believes_only_the_offices_receipts(desk, fleet, giv
             given = {"the office": spool.new_receipts(), "a bare hash": codes, "a stolen stake": forged}
             gateway.reporter.take_receipts(given.get(giver, []))
             for each in READINGS if giver == "a false release" else ():
-                gateway.reporter._relay.release(parcel([each]))
+                gateway.reporter._carrier.release([parcel([each])])
     left = {"the office": [], "a false release": READINGS[:1]}  # the other's taker still protects it
     assert stake.ledger.uncollected()[0] == left.get(giver, READINGS)
 
@@ -79,7 +79,7 @@ def test_a_stake_without_a_key_lets_go_of_no_reading_and_sends_each_only_once(fl
         shipped += [each for each in output.parcels if each[0] == parcel(READINGS[:1])[0]]
         gateway.reporter.take_receipts(list(map(code_of, output.parcels)))
         for each in READINGS if giver == "a false release" and number == 80 else ():
-            gateway.reporter._relay.release(parcel([each]))
+            gateway.reporter._carrier.release([parcel([each])])
     assert stake.ledger.uncollected()[0] == READINGS and 0 < len(shipped) <= len(READINGS)
 
 

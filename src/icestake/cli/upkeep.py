@@ -9,6 +9,8 @@ from icestake.errors import UserError
 
 _COUNT = click.IntRange(0, 1000)
 
+_NAMED = 20
+
 
 @click.command()
 @runs_argument
@@ -36,10 +38,11 @@ def command(
     No stake opens barred ground. For that, see `inspect` and `writeoff`.
     """
     from icestake.api import open_run
-    from icestake.field.briefing import place_text
+    from icestake.field.briefing import low_batteries, place_text
     from icestake.field.gis.formats import write_layers
     from icestake.files import make_folder
     from icestake.fleet.additions import add_stakes, refuse_other_fleet
+    from icestake.record.energy import LOW_DAYS
     from icestake.world.run_folder import load_run_scenario, refuse_own_file
 
     survey = (run := open_run(runs)).survey
@@ -61,6 +64,10 @@ def command(
         click.echo(f"{row['id']:<8} {row['kind']:<9}{row['hectares']:>7,.2f} ha  at {where}")
     if dead := sum(now.moment.gone[each.name] for each in ground.of_kind("vanished")):
         click.echo(f"{dead:,} vanished stakes bar their ground until a crew has seen them; see `icestake writeoff`.")
+    if low := low_batteries(now.moment):
+        names = ", ".join(low[:_NAMED])
+        more = f" and {len(low) - _NAMED:,} more, which `icestake status --json` lists" * (len(low) > _NAMED)
+        click.echo(f"{len(low):,} batteries have under {LOW_DAYS:.0f} days left: {names}{more}.")
     for path in paths:
         try:
             make_folder(path.parent)

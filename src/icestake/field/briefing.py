@@ -19,11 +19,11 @@ from icestake.field.shapes import polygons_of
 from icestake.field.status import NEARLY_FULL
 from icestake.field.survey import STATES, Moment, Survey
 from icestake.record.alarms import standing_alarms
+from icestake.record.energy import LOW_DAYS, Drawn
 from icestake.stake.ports import DAY_S
 from icestake.stake.uplink.renewals import lease_s, period_s
 from icestake.times import time_text, when_text
 
-_LOW_DAYS = 7.0  # a battery with less left needs a visit
 # Most urgent first: what may be a hazard, what loses readings, and then what only closes ground.
 CAUSES = {
     "vanished": "vanished, and may have fallen in",
@@ -31,7 +31,7 @@ CAUSES = {
     "overdue": "long unheard at the office; check the gateway too",
     "full": "log full, and taking no readings",
     "flat": "battery is flat",
-    "battery": f"battery will be flat within {_LOW_DAYS:.0f} days",
+    "battery": f"battery will be flat within {LOW_DAYS:.0f} days",
     "gateway": "a gateway that has stopped; replace it",
     "receiver": "a GPS stake that has stopped; replace it",
     "moved": "moved",
@@ -247,14 +247,27 @@ def _causes(moment: Moment, ground: Ground) -> dict[str, np.ndarray]:
     rows["flat"] = rows["battery"] = np.empty(0, int)
     if drawn := survey.drawn:
         rows["flat"] = np.flatnonzero(drawn.flat_s <= moment.t_s)
-        is_low = (drawn.empty_s < moment.t_s + _LOW_DAYS * DAY_S) & (drawn.flat_s > moment.t_s)
-        rows["battery"] = np.intersect1d(np.flatnonzero(is_low), stakes.stake[~moment.vanished])
+        if survey.news:  # a flat stake cannot tell the office so. It fell silent when its last word said that it would
+            is_spent = drawn.empty_s < np.minimum(drawn.last.t_s + 2 * DAY_S, moment.t_s + DAY_S)
+            rows["flat"] = np.intersect1d(np.flatnonzero(is_spent), rows["vanished"])
+        rows["battery"] = _low_rows(moment, drawn)
         rows["vanished"] = np.setdiff1d(rows["vanished"], rows["flat"])
     rows["overdue"] = stakes.stake[moment.overdue & _are_unheard(moment)]
     for kind in ("moved", "speed", "gps", "ranging", "clock", "unproven"):
         about = {row_of[alarm.about] for alarm in alarms if alarm.kind == kind and alarm.about in row_of}
         rows[kind] = np.array(sorted(about), int)
     return {cause: np.setdiff1d(own, moment.written_off) for cause, own in rows.items()}
+
+
+def low_batteries(moment: Moment) -> list[str]:
+    """The running stakes that need one within `LOW_DAYS`, the soonest first."""
+    if not (drawn := moment.survey.drawn):
+        return []
+    return [moment.stakes.names[row] for row in sorted(_low_rows(moment, drawn), key=drawn.empty_s.__getitem__)]
+
+
+def _low_rows(moment: Moment, drawn: Drawn) -> np.ndarray:
+    return np.intersect1d(np.flatnonzero(drawn.are_low(moment.t_s)), moment.stakes.stake[~moment.vanished])
 
 
 def _visits(then: Moment, now: Moment, earlier: Ground, ground: Ground) -> list[Data]:

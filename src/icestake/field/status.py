@@ -21,6 +21,7 @@ from icestake.field.zones.vouched import SILENT_ROUNDS, is_silent
 from icestake.office.news import News
 from icestake.record.alarms import standing_alarms
 from icestake.record.causes import CAUSES
+from icestake.record.energy import LOW_DAYS
 from icestake.record.estimates import Estimates
 from icestake.record.office_parts import is_office
 from icestake.record.promises.budget import WINDOW_S
@@ -114,7 +115,8 @@ def read_status(runs: Sequence[Path], at: Time | None = None) -> Data:
             "mean_share": _mean(sent_bytes[rows] / budget),
             "most_share": float(sent_bytes.max() / budget),
         },
-        "batteries": run.drawn and {"flat": names[run.drawn.flat_s <= t_s].tolist()},
+        "batteries": run.drawn
+        and {"flat": names[run.drawn.flat_s <= t_s].tolist(), "low": names[run.drawn.are_low(t_s) & ~silent].tolist()},
         "collection": {
             "most_uncollected": _finite(float(np.fmax.reduce(fill))),
             "nearly_full": names[(fill >= NEARLY_FULL) & (fill < 1)].tolist(),
@@ -280,7 +282,7 @@ def _rows(status: Data) -> Iterator[tuple[str, str]]:
         used = f"{budget['mean_share']:.0%} of {budget['bytes_per_hour']:,} bytes in the last hour"
         yield "budget", f"{used}; at most {budget['most_share']:.0%}, by {busiest!r}"
     if status["batteries"]:
-        yield from _batteries(status["batteries"]["flat"], stakes)
+        yield from _batteries(status["batteries"]["flat"], status["batteries"]["low"], stakes)
     if len(status["unable"]) < len(stakes):
         yield from _collection(status["collection"], stakes)
 
@@ -308,14 +310,14 @@ def _silence(stake: Data, status: Data) -> str:
     return f"runs, but has heard nothing for {time_text(stake['age_s'])}"
 
 
-def _batteries(flat: list[str], stakes: list[Data]) -> Iterator[tuple[str, str]]:
+def _batteries(flat: list[str], low: list[str], stakes: list[Data]) -> Iterator[tuple[str, str]]:
     left = sorted((each["battery_days"], each["id"]) for each in stakes if each["battery_days"])
-    said = [f"{len(flat):,} are FLAT"] * bool(flat)
+    said = [f"{len(flat):,} are FLAT"] * bool(flat) + [f"{len(low):,} have under {LOW_DAYS:.0f} days left"] * bool(low)
     if left:
         median, (least, stake) = left[len(left) // 2][0], left[0]
         said.append(f"at their mean power so far, half have {median:.1f} days left, and {stake!r} has {least:.1f}")
     yield "batteries", "; ".join(said) or "no stake has reported its charge"
-    yield from _some([f"{each!r} is flat" for each in flat])
+    yield from _some([f"{each!r} is flat" for each in flat] + [f"{each!r} is low" for each in low])
 
 
 def _collection(collection: Data, stakes: list[Data]) -> Iterator[tuple[str, str]]:

@@ -26,7 +26,7 @@ from icestake.office.tables import Tables, read_part, read_parts
 from icestake.office.tapes import is_tape_table, read_tapes
 from icestake.record.office_parts import Count, as_text, flaws_of, parsed, read_counts, shortfalls
 from icestake.stake.ledger.disk import reading_id, stem_of
-from icestake.stake.ports import Reading
+from icestake.stake.ports import DAY_S, Reading
 from icestake.stake.uplink.parcels import READINGS, RECORD
 from icestake.world.run_folder import load_run_scenario, read_run
 from icestake.world.scenario import Scenario
@@ -184,8 +184,11 @@ class _Import:
         """A table that was only found in a folder may be anything, such as a log of radio ranges."""
         if path.resolve() not in self.named | self._ours:
             raise UserError(f"{path} names no survey. If it is a table of taped ranges, give it as a source by itself")
-        start = self._scenario.start if self._is_real or read_run(self._out)["is_real"] else None
-        latest_s = time.time() - start.timestamp() + spool.MOST_AHEAD_S if start else math.inf
+        start, is_real = self._scenario.start, self._is_real or read_run(self._out)["is_real"]
+        if start and (is_real or not (self._out / "estimates").exists()):
+            latest_s = time.time() - start.timestamp() + spool.MOST_AHEAD_S
+        else:  # an emulated survey's present is the end of its run
+            latest_s = self._scenario.duration_s + DAY_S
         self.intake.add_readings(tapes := read_tapes(path, self._scenario, latest_s))
         self.notes[f"{path} has {len(tapes):,} taped ranges."] = None
         self.files += 1

@@ -12,6 +12,7 @@ import pyarrow.compute as pc
 
 from icestake.office.audits import unmet
 from icestake.office.spool import Arrival, Label
+from icestake.record.energy import CHARGES
 from icestake.record.tables import SCHEMAS
 from icestake.stake.ports import Reading, address
 from icestake.stake.uplink import parcels, record, renewals
@@ -37,7 +38,7 @@ TABLES = {
         [("t_s", pa.float64()), ("stake", pa.string()), ("x", pa.float64()), ("y", pa.float64()), _RECEIVED]
     ),
     "uncollected": SCHEMAS["uncollected"].append(_RECEIVED),
-    "batteries": pa.schema([("t_s", pa.float64()), ("stake", pa.string()), ("charge", pa.float64()), _RECEIVED]),
+    "batteries": CHARGES.append(_RECEIVED),
     "estimates": pa.schema([*_REPORTED, ("complete", pa.bool_()), _SERIAL, _GATEWAY, _RECEIVED]),
     "renewals": pa.schema([("t_s", pa.float64()), ("entry", pa.int64()), _GATEWAY, _RECEIVED]),
 }

@@ -1,14 +1,19 @@
-"""What energy/ says of each stake's battery."""
+"""What a run's energy/, or an office's batteries/, says of each stake's battery."""
 
+from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
+import pyarrow as pa
 
 from icestake.record.reader import Record
 from icestake.record.tables import PARTS_WH
 from icestake.stake.ports import DAY_S
 from icestake.world.energy import MJ_PER_WH, PARTS, Accounts
 from icestake.world.scenario import Scenario
+
+LOW_DAYS = 7.0  # a battery with less left needs a visit
+CHARGES = pa.schema([("t_s", pa.float64()), ("stake", pa.string()), ("charge", pa.float64())])  # the share that is left
 
 
 class Drawn(NamedTuple):
@@ -22,7 +27,7 @@ class Drawn(NamedTuple):
     @property
     def parts_mw(self) -> np.ndarray:
         """Means since it was planted."""
-        return self.last.parts_wh * MJ_PER_WH / (self.last.t_s - self.planted_s)[:, None]
+        return self.last.parts_wh * MJ_PER_WH / np.maximum(self.last.t_s - self.planted_s, 1.0)[:, None]
 
     @property
     def mw(self) -> np.ndarray:
@@ -34,6 +39,9 @@ class Drawn(NamedTuple):
         with np.errstate(divide="ignore"):
             expected_s = self.planted_s + self.battery_wh * MJ_PER_WH / self.mw
         return np.where(np.isfinite(self.flat_s), self.flat_s, expected_s)
+
+    def are_low(self, t_s: float) -> np.ndarray:
+        return (self.empty_s < t_s + LOW_DAYS * DAY_S) & (self.flat_s > t_s)
 
 
 def read_drawn(record: Record, scenario: Scenario) -> Drawn | None:
@@ -50,8 +58,19 @@ def read_drawn(record: Record, scenario: Scenario) -> Drawn | None:
         last = values[order[np.unique(stakes[order], return_index=True)[1][:count]]]
         is_flat = (values[:, 0] >= power.battery_wh) & (stakes < count)
         np.minimum.at(flat_s, stakes[is_flat], values[is_flat, 1])
+    for t_s, stake, charge in _charges(record):
+        if stake < count:  # all that it has drawn counts as the first part, since a stake does not tell them apart
+            last[stake, 1], last[stake, 3] = t_s, (1 - charge) * power.battery_wh
     accounts = Accounts(np.minimum(last[:, 1], flat_s), rows, last[:, 2], last[:, 3:])
     return Drawn(accounts, flat_s, scenario.stakes.planted_s, power.battery_wh)
+
+
+def _charges(record: Record) -> Iterator[tuple[float, int, float]]:
+    """Each stake's newest word to an office."""
+    rows = pa.concat_tables([CHARGES.empty_table(), *record.office_rows("batteries", "day", CHARGES)]).sort_by("t_s")
+    rows = rows.group_by("stake", use_threads=False).aggregate([("t_s", "last"), ("charge", "last")])
+    stakes = record.places(rows["stake"]).tolist()
+    return zip(rows["t_s_last"].to_pylist(), stakes, rows["charge_last"].to_pylist(), strict=True)
 
 
 def power_figures(drawn: Drawn, ids: list[str], is_down: np.ndarray) -> dict[str, Any] | None:

@@ -76,7 +76,9 @@ class Record:
         self.runs = [Path(runs)] if isinstance(runs, Path | str) else [Path(run) for run in runs]
         self.names = list(ids)
         self._known = pa.array(self.names, pa.string())
-        self._sources: dict[str, dict[object, _Part | pa.Table]] = {table: {} for table in (*SCHEMAS, "renewals")}
+        self._sources: dict[str, dict[object, _Part | pa.Table]] = {
+            table: {} for table in (*SCHEMAS, "renewals", "batteries")
+        }
         self._parts: dict[str, dict[object, list[_Chunk]]] = {}
         self._chunks: dict[str, list[_Chunk]] = {}
         self._digests: dict[_Part, bytes] = {}

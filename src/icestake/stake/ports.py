@@ -175,6 +175,7 @@ class Gauges(NamedTuple):
 
     altitude_m: float | None  # None without a live altimeter
     answered: int  # a running count of the exchanges that its radio has answered
+    charge: float | None = None  # the share that is left of its battery's, if it has one
 
 
 class Logged(float):
@@ -340,7 +341,7 @@ class StakeLike(Protocol):
         """The survey's time at the last wake, which may not be that of the stake's clock."""
 
     def read_gauges(self, gauges: Gauges) -> None:
-        """Comes just before `listen`, if the altimeter is live or answers to ranging have a cost."""
+        """Comes just before `listen`, if the altimeter is live, answers to ranging have a cost, or it has a battery."""
 
     def listen(self, now_s: float, frames: Sequence[Frame], fixes: Sequence[Fix], timer_s: float) -> list[int]:
         """Takes what arrived since the last wake, oldest first. Returns the addresses to range now.

@@ -75,6 +75,7 @@ class Stake:
 
     def read_gauges(self, gauges: Gauges) -> None:
         self._transmitter.answers.count(gauges.answered)
+        self._reporter.charge = gauges.charge
         if gauges.altitude_m is not None:
             self._altitude_m = gauges.altitude_m
             self.life.take_altitude(gauges.altitude_m)

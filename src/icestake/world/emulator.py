@@ -239,11 +239,12 @@ class Emulator:
     def gauges(self, rows: np.ndarray, t_s: np.ndarray) -> dict[int, Gauges]:
         """What these stakes read as they wake, by row. It is empty unless a reading can change."""
         is_live = self._scenario.hardware.terrain.altimeter == "live" and self._scenario.ice.climbs
-        if not (len(rows) and (is_live or self._ranging.answer_bytes)):
+        if not (len(rows) and (is_live or self._ranging.answer_bytes or self.batteries)):
             return {}
         altitudes = altitudes_m(self._scenario, rows, t_s).tolist() if is_live else [None] * len(rows)
-        totals = self._answers.totals[np.searchsorted(self._known, rows)].tolist()
-        return dict(zip(rows.tolist(), map(Gauges, altitudes, totals), strict=True))
+        totals = self._answers.totals[stakes := np.searchsorted(self._known, rows)].tolist()
+        charges = self.batteries.charge[stakes].tolist() if self.batteries else [None] * len(rows)
+        return dict(zip(rows.tolist(), map(Gauges, altitudes, totals, charges), strict=True))
 
     def allow(self, rows: np.ndarray, answers: Sequence[int]) -> None:
         """Takes how many exchanges each stake lets its radio answer. Call it before `send`."""

@@ -10,7 +10,7 @@ from icestake.world.radio_windows import RadioWindows
 
 PARTS = "suspended", "awake", "listen", "answer", "send", "gps"
 MJ_PER_WH = 3.6e6
-LOG_EVERY_S = DAY_S / 2
+LOG_EVERY_S, GAUGE_EVERY_S = DAY_S / 2, 1800.0
 
 
 class Accounts(NamedTuple):
@@ -41,7 +41,8 @@ class Batteries:
         self.log_every_s = LOG_EVERY_S
         self.awake_s, self.gps_s = np.zeros(len(known)), np.zeros(len(known))
         self.sent_bytes, self._byte_s = np.zeros(len(known), np.int64), byte_s
-        self.flat_s = np.full(len(known), np.inf)
+        self.flat_s, self.charge = np.full(len(known), np.inf), np.ones(len(known))  # the share left, by their gauges
+        self._gauged_s = -GAUGE_EVERY_S
         self._power, self._known, self._own, self._planted_s, self._windows = power, known, own, planted_s, windows
         self._prices_mw = np.array([getattr(power, f"{part}_mw") for part in PARTS])
         self._earlier_s = np.zeros((2, len(known)))  # listened and ready, in a host's earlier lives
@@ -61,6 +62,9 @@ class Batteries:
         self.flat_s[self._dying] = end_s
         for stake in self._dying.tolist():
             self._windows.run_flat(stake, end_s)
+        if start_s // GAUGE_EVERY_S > self._gauged_s // GAUGE_EVERY_S:
+            self.charge[self._own] = 1 - self.accounts(self._own, start_s).wh / self._power.battery_wh
+            self._gauged_s = start_s
         if start_s // self.log_every_s > self._logged_s // self.log_every_s:
             self._log(np.setdiff1d(self._own, self._dying), start_s)
             self._logged_s = start_s

@@ -10,6 +10,7 @@ from icestake.world.energy import MJ_PER_WH, PARTS, Batteries
 from icestake.world.radio_windows import RadioWindows
 
 _RECENT_S = DAY_S  # the mean is over the last one or two of these, so that a cold start soon drops out of it
+_SETTLED_S = DAY_S / 2  # a shorter life's mean, which its boot swells, would not do for all the days before it
 
 
 class Battery:
@@ -38,6 +39,13 @@ class Battery:
 
     def note_wake(self) -> None:
         self._meter.awake_s += self._power.wake_s
+
+    def charge(self, survey_s: float) -> float | None:
+        """The share that is left, by the same reckoning as the days in `report`. None in a life's first hours."""
+        told = self.report(survey_s, None)
+        if told["days_left"] is None or self._last.t_s[0] < min(_SETTLED_S, survey_s / 2):
+            return None
+        return float(told["days_left"] * DAY_S * told["mw"] / MJ_PER_WH / self._power.battery_wh)
 
     def report(self, survey_s: float, volts: float | None) -> dict[str, Any]:
         """The days left are for a battery that was full at the survey's start, and has been drawn on as it is now."""

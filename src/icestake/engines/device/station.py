@@ -196,8 +196,9 @@ class Station:
         frames = [each._replace(t_s=each.t_s + now_s - timer_s) for each in frames]
         fixes = self._receiver.take_fixes(since_s) if self._receiver else []
         fixes = [each._replace(t_s=each.t_s + now_s - timer_s) for each in fixes]
-        if self._altimeter or self._config.told.sheet.ranging.answer_bytes:
-            stake.read_gauges(Gauges(self._altimeter.altitude_m if self._altimeter else None, radio.answers))
+        if self._altimeter or self._config.told.sheet.ranging.answer_bytes or self._battery:
+            charge = self._battery.charge(stake.now_s) if self._battery else None
+            stake.read_gauges(Gauges(self._altimeter.altitude_m if self._altimeter else None, radio.answers, charge))
         # Its neighbours take a live altitude on trust, so without one the stake keeps off the air and widens.
         is_off_air = bool(self._altimeter and self._altimeter.is_overdue)
         is_asking = bool(self._updates and self._updates[0].is_asking)  # its file's budget may be out of date

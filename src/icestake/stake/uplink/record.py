@@ -27,7 +27,7 @@ class Record(NamedTuple):
     origin: int
     t_s: float  # it is told to five minutes, downwards
     fill: float | None  # as in `Output`
-    charge: float | None  # the share that is left of its battery's
+    charge: float | None  # the share that is left of its battery's. It is told to 0.4%, upwards
     audit: Audit | None
     readings: Sequence[Reading] = ()  # that the stake measured, link by link and the newest first
 
@@ -50,7 +50,7 @@ def pack(record: Record, most_bytes: int) -> tuple[bytes, Record]:
             break
         bits, count = bits + more, count + 1
     readings = record.readings[:count]
-    charge = _NO_GAUGE if record.charge is None else math.floor(min(max(record.charge, 0.0), 1.0) * _CHARGE_STEPS)
+    charge = _NO_GAUGE if record.charge is None else math.ceil(min(max(record.charge, 0.0), 1.0) * _CHARGE_STEPS)
     origin, check = record.origin.to_bytes(ADDRESS_BYTES, "little"), _check([each.b for each in readings], tick)
     head = _HEAD.pack(RECORD, origin, tick.to_bytes(3, "little"), fill_code(record.fill), charge, check)
     return head + packing.to_bytes(bits), record._replace(audit=audit, readings=readings)

@@ -51,7 +51,7 @@ class Shipper:
         self._awaited: dict[bytes, _Awaited] = {}  # by name
         self._safe: list[Reading] = []  # in the office, which the ledger has yet to learn
         self._now_s = self._marked_s = -math.inf
-        self._shipped_s = self._recorded_s = -math.inf  # when it last looked for readings, and last made a record
+        self._looked_s = self._recorded_s = -math.inf  # when it last looked for readings, and last made a record
         self._first_s, self._trip_s, self._reship_s = math.inf, 0.0, RESHIP_S
         self._is_behind = False  # the last shipment left some out, so the next follows its receipts
 
@@ -84,7 +84,7 @@ class Shipper:
         """`may_ship` is false while it has no way to a gateway, or needs its bytes for its first place."""
         if not -math.inf < self._now_s <= now_s:  # a boot, or the stake has taken its neighbours' time
             self._first_s = now_s + min(FIRST_SHIP_ROUNDS * self._round_s, SHIP_S)
-            self._shipped_s = self._recorded_s = self._marked_s = -math.inf
+            self._looked_s = self._recorded_s = self._marked_s = -math.inf
         self._now_s = now_s
         self._settle(ledger)
         self._repeat()
@@ -116,16 +116,17 @@ class Shipper:
                 del self._awaited[name]
                 is_overdue = True
         if is_overdue:
-            self._reship_s, self._shipped_s = min(2 * self._reship_s, MOST_RESHIP_S), -math.inf
+            self._reship_s, self._is_behind = min(2 * self._reship_s, MOST_RESHIP_S), True
 
     def _is_due(self) -> bool:
         waits_s = [self._now_s - each.sent_s for each in self._awaited.values() if not each.is_repeated]
         gap_s = min(max(SHIP_S_A_ROUND * max([self._trip_s, *waits_s]) / self._round_s, SHIP_S), DAY_S)
-        return self._now_s >= self._shipped_s + gap_s or (self._is_behind and not waits_s)
+        due_s = max(self._recorded_s + gap_s, self._looked_s + SHIP_S)
+        return self._now_s >= due_s or (self._is_behind and not waits_s)
 
     def _ship(self, ledger: Ledger, fill: float | None, charge: float | None) -> None:
         now_s, audits = self._now_s, self._audits
-        self._shipped_s, self._is_behind = now_s, False
+        self._looked_s, self._is_behind = now_s, False
         due = [each for each in self.unsent(ledger) if self._is_its_turn(each, ledger.absent)]
         if not due and now_s < self._recorded_s + COUNT_S:
             return
