@@ -171,6 +171,11 @@ class Neighbours:
         return 0 if self.crowded else len(self._strays)
 
     @property
+    def known_links(self) -> int:
+        """With peers and others. A hub has more than it could use, and their other ends range them."""
+        return len(self._strays) + sum(peer.link is not None for peer in self.peers.values())
+
+    @property
     def listens(self) -> bool:
         """Whether this stake is in a crowd, and outside its backbone."""
         if self.backbone.is_declared:

@@ -10,8 +10,8 @@ from typing import NamedTuple
 
 from icestake.stake.model import Model
 
-CYCLE_ROUNDS, PHASES = 3, 2**16  # it goes round in so many rounds, and in so many steps on air
-UNFOUNDED, FOUNDERS = 2**21 - 1, 64  # the founding of a time that no neighbour has confirmed
+CYCLE_ROUNDS, PHASES = 3, 2**15  # it goes round in so many rounds, and in so many steps on air
+UNFOUNDED, FOUNDERS = 2**20 - 1, 32  # the founding of a time that no neighbour has confirmed
 AGREED_S = 4.0  # times this close are one, as those of clocks that were set to 2 s are
 MOST_SAMPLES, KEPT_SHARE = 50.0, 0.3  # its own time weighs as this share of the frames so far, up to so many
 LEAK, MOST_LEAK_S = 2e-4, 5.0  # in a round it closes this share of a gap to the survey's time, so it cannot run away

@@ -21,7 +21,7 @@ from icestake.stake.schedule.turns import FEWEST_TURNS, PARTS, part_of, turns_in
 from icestake.stake.schedule.windows import ALONE_ROUNDS, OPEN_ROUNDS, PULSED_ROUNDS, Windows, common_window_s
 
 YOUNG_WAKES, TELLING_WAKES = 4, 8  # on mains, it tells its time at first, and then in one of so many that it sends in
-FIRST_ROUNDS, BACKBONE_ROUNDS = 12, 75  # after a boot, it answers throughout: a crowd could not share appointments
+FIRST_ROUNDS, BUSY_ROUNDS = 12, 75  # after a boot it answers throughout; where frames collide, while it is busy
 PROMISED_ROUNDS = 3  # its word of that holds for so long
 TELLINGS, RETELL_ROUNDS = 2, 3  # of news for radios that sleep: so often at once, and then once in so many rounds
 VISITS = 3  # to the window of neighbours that keep another time
@@ -31,7 +31,7 @@ SLEEPER_ROUNDS = 11  # a neighbour that keeps to the window is heard this often
 MOST_RIVALS, RIVAL_ROUNDS = 16, 20  # in its part of the round, it keeps clear of so many, heard so lately
 
 LISTENS, ROAMS, ANSWERS = 1, 2, 4  # the sender listens throughout; sends outside the window; can be ranged at any time
-TIME = wire.Fields(16, 21, 3)  # phase, founding, and those flags
+TIME = wire.Fields(15, 20, 3, 2)  # phase, founding, those flags, and the spans of its appointment
 _SIZE = wire.SECTION_BYTES + TIME.size
 
 
@@ -88,6 +88,8 @@ class Timetable:
         self._sleeper_s = self._listener_s = -math.inf  # when a stake was last heard that keeps to the window, or not
         self._ready_s: dict[int, float] = {}  # by address: until when each answers throughout
         self._answers_until_s = FIRST_ROUNDS * model.round_s  # and this one
+        self._spans: dict[int, int] = {}  # by address: of the appointments that have any
+        self._collides = radio.collisions
         self._tellings = 0  # that are left
         self._visits, self._visited_s = 0, 0.0  # wakes that are left in the window of another time, and its lead
         self._is_visit, self.planned_s, self._planned_rounds = False, math.inf, 0
@@ -133,7 +135,9 @@ class Timetable:
         samples, lag_s = [], survey_s - self._timer_s + self._trip_s
         for message in messages:
             if len(body := message.timetable) == TIME.size:
-                phase, founding, flags = TIME.unpack(body)
+                phase, founding, flags, spans = TIME.unpack(body)
+                if spans or message.sender in self._spans:
+                    self._spans[message.sender] = spans
                 samples.append(Sample(message.t_s - lag_s, phase, founding, not flags & LISTENS))
                 self._heed(
                     message.sender, flags, min(message.t_s - lag_s, self._timer_s) if are_timed else self._timer_s
@@ -184,7 +188,8 @@ class Timetable:
             self._tellings -= 1
         self.size, self._spoken, self._to_tell = 0, 0, self._to_tell - 1
         phase = self.time.phase(self._timer_s + sent_bytes * self._byte_s)
-        return wire.section(wire.TIMETABLE, TIME.pack(phase, self.time.founding, self._flags))
+        spans = self._windows.spans if self._windows else 0
+        return wire.section(wire.TIMETABLE, TIME.pack(phase, self.time.founding, self._flags, spans))
 
     def sleep(self, rounds: int, has_spoken: bool, around: Surroundings, meeting_s: float = math.inf) -> Sleep:
         """Until about so many rounds after the last full wake, or an appointment before that and before the meeting."""
@@ -203,8 +208,10 @@ class Timetable:
         if not (windows := self._windows):
             self._appointment_s = math.inf
             return Sleep(self._first_wake_s(wake_s), rouse_s=rouse_s)
-        if around.neighbours.crowded and not self._is_listener and timer_s < self._answers_until_s:
-            longer_s = min(timer_s + (PROMISED_ROUNDS + 2) * round_s, BACKBONE_ROUNDS * round_s)
+        windows.make_room(around.neighbours.known_links)
+        is_sought = around.neighbours.crowded or (self._collides and self._is_pressed)
+        if is_sought and not self._is_listener and timer_s < self._answers_until_s:
+            longer_s = min(timer_s + (PROMISED_ROUNDS + 2) * round_s, BUSY_ROUNDS * round_s)
             self._answers_until_s = max(self._answers_until_s, longer_s)
         has_pulsed = self._has_spares(around.neighbours.pulsed_s)
         answer = None if timer_s < self._answers_until_s else windows.answering(offset_s, self.is_alone, has_pulsed)
@@ -272,6 +279,8 @@ class Timetable:
             is_soon = from_s < self._timer_s + self._round_s
             has_spares = is_soon and address in peers and self._has_spares(peers[address].pulsed_s, 2)
             for first_s, period_s in windows.appointments(address, has_spares) if from_s < at_s else ():
+                if period_s > self._round_s and (spans := self._spans.get(address)):
+                    first_s += self._dice.roll() * spans * windows.span_s
                 next_s = from_s + (first_s - self.time.offset_s - from_s) % period_s
                 next_s += period_s * (next_s < at_s and due_s > -math.inf and self._dice.roll() < dawdling)
                 if address in failing or self.appointed not in failing or next_s < at_s - notice_s - self._guard_s:

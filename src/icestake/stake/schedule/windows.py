@@ -2,7 +2,8 @@
 
 It listens in the common window, which opens every round by the mesh's time, so any neighbour can be reached in any
 round. Being ready to answer ranging costs 13 times as much, so each radio has one short appointment in a cycle, which
-follows from its address. Whoever wants a range wakes then. A busy stake asks its neighbours to listen throughout.
+follows from its address. Whoever wants a range wakes then. Where frames collide, a stake with many links makes it
+longer, so that its askers have room. A busy stake asks its neighbours to listen throughout.
 A stake pulses when its links are to be ranged soon, so it then keeps spare appointments in every round.
 """
 
@@ -21,6 +22,8 @@ COMMON_SHARE = 1 / 6  # of a round ...
 LEAST_FRAMES = 6  # ... or long enough for so many full frames
 CALM_BYTES = 130  # a pulse's usual frame, for which the window has turns
 PULSED_ROUNDS, SPARES = 8, 2  # for so long after a pulse, a radio has so many more appointments in a round
+FEW_LINKS, LINKS_IN_SPAN, MOST_SPANS = 4, 10, 3  # an appointment has a span more for each so many links beyond a few
+SPAN_EXCHANGES = 20  # fit in a span
 OPEN_ROUNDS = 8  # for so long after a neighbour has asked, the radio listens throughout
 ALONE_ROUNDS = 30  # a stake that has heard nobody for three heartbeats stops listening throughout, and sweeps
 SWEEP_FRAMES = 4  # the least length of a window in which it listens for stakes that keep another time
@@ -39,6 +42,8 @@ class Windows:
         self._frame_s, self.common_s = frame_s(model), common_window_s(model, guard_s)
         byte_s = 8 / model.sheet.radio.bandwidth_bps
         self._exchange_s = model.sheet.ranging.exchange_bytes * byte_s
+        span_s = min(SPAN_EXCHANGES * self._exchange_s, NOTICE_ROUNDS * model.round_s / MOST_SPANS)
+        self.span_s, self.spans = span_s * model.sheet.radio.collisions, 0
         self.turns = min(max(int((self.common_s - self._frame_s) / (CALM_BYTES * byte_s + guard_s / 3)), 2), MOST_TURNS)
         self.ticks = Ticks(model, guard_s)
         self.open_until_s = -math.inf  # by the timer
@@ -70,6 +75,11 @@ class Windows:
         spares = [(self.appointment_s(address, 1 + spare), self._round_s) for spare in range(SPARES * has_pulsed)]
         return [(self.appointment_s(address), CYCLE_ROUNDS * self._round_s), *spares]
 
+    def make_room(self, links: int) -> None:
+        """Its appointment never shortens, since an asker that missed the word would come too late."""
+        if self.span_s:
+            self.spans = max(self.spans, min((links - FEW_LINKS) // LINKS_IN_SPAN, MOST_SPANS))
+
     def count(self, timer_s: float) -> None:
         """Call it at each wake."""
         gained_mj = (self._spare_mw - self.is_open * self._listen_mw) * (timer_s - self._counted_s)
@@ -97,4 +107,8 @@ class Windows:
     def answering(self, offset_s: float, is_alone: bool, has_pulsed: bool) -> tuple[Window, ...]:
         open_s, lead_s = 2 * self._guard_s + self._exchange_s, self._guard_s + offset_s
         kept = [] if is_alone else self.appointments(self._own, has_pulsed)
-        return tuple(Window((at_s - lead_s) % each_s - each_s, open_s, each_s) for at_s, each_s in kept)
+        lengths_s = [open_s + self.spans * self.span_s, *[open_s] * SPARES]
+        return tuple(
+            Window((at_s - lead_s) % each_s - each_s, length_s, each_s)
+            for (at_s, each_s), length_s in zip(kept, lengths_s, strict=False)
+        )

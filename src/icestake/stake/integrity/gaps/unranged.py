@@ -144,9 +144,13 @@ class UnrangedLinks:
         self.to_probe += [each.peer for each in retried if each.tries % BURST_TRIES]
 
     @property
+    def _is_jammed(self) -> bool:
+        return self._model.sheet.radio.collisions and self._neighbours.crowded
+
+    @property
     def _stirring_tries(self) -> int:
         """After so many failures, other links are checked. In a jammed crowd, fewer would let the checks feed on it."""
-        return COMPANY_TRIES if self._model.sheet.radio.collisions and self._neighbours.crowded else SUSPECT_TRIES
+        return COMPANY_TRIES if self._is_jammed else SUSPECT_TRIES
 
     def failing(self) -> list[Peer]:
         """Links that are heard, fail more often than the data sheet explains, and have no alarm yet."""
@@ -159,8 +163,13 @@ class UnrangedLinks:
         return address in self._failures and self._failures[address].tries >= SUSPECT_TRIES
 
     def tries_wanted(self, address: int, is_silent: bool) -> int:
-        """At an appointment. Single tries, rounds apart, would prove nothing in time."""
+        """At an appointment. Single tries, rounds apart, would prove nothing in time.
+
+        In a jammed crowd they double from one, since there each further try makes another's fail.
+        """
         failure, self._has_appointments = self._failures.get(address), True
+        if self._is_jammed:
+            return min(1 + (failure.tries if failure else 0), BURST_TRIES)
         if is_silent or (failure and (failure.is_raised or failure.peer in self.to_probe)):
             return BURST_TRIES
         return USUAL_TRIES if (peer := self._neighbours.peers.get(address)) and peer.link else 1
