@@ -19,7 +19,7 @@ from icestake.field.zones.inspections import record_inspection
 from icestake.record.handhelds import handheld_rows
 from icestake.stake.ports import DAY_S
 from icestake.stake.radio.link import RANGE_AGAIN_S
-from icestake.stake.uplink.renewals import lease_s
+from icestake.stake.uplink.periods import lease_s
 from icestake.world.scenario import load_scenario
 
 LOOKS = 10  # at the central map and the office's

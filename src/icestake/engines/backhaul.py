@@ -24,7 +24,7 @@ class Backhaul:
     """
 
     def __init__(self, scenario: Scenario, run: Path, ids: Mapping[int, str], most_unwritten: int = 0) -> None:
-        self._intake, self._most_unwritten = Intake(ids), most_unwritten
+        self._intake, self._most_unwritten = Intake(ids, (), scenario.by_number), most_unwritten
         self._office, self._ids, self._every_s = run / OFFICE, ids, min(IMPORT_ROUNDS * scenario.round_s, IMPORT_S)
         self._waiting: dict[Label, list[Arrival]] = {}
         self._written: set[Count] = set()  # of the readings in the folder, as of the last flush
@@ -50,7 +50,7 @@ class Backhaul:
 
     def flush(self) -> None:
         """Writes all that has been imported."""
-        intake, self._intake = self._intake, Intake(self._ids)
+        intake, self._intake = self._intake, Intake(self._ids, (), self._scenario.by_number)
         if len(intake):
             self._look_for_losses()
             if not (self._office / RUN_FILE).exists():

@@ -21,7 +21,7 @@ from icestake.field.survey import STATES, Moment, Survey
 from icestake.record.alarms import standing_alarms
 from icestake.record.energy import LOW_DAYS, Drawn
 from icestake.stake.ports import DAY_S
-from icestake.stake.uplink.renewals import lease_s, period_s
+from icestake.stake.uplink.periods import lease_s, period_s
 from icestake.times import time_text, when_text
 
 # Most urgent first: what may be a hazard, what loses readings, and then what only closes ground.

@@ -75,7 +75,7 @@ class _Import:
     def __init__(self, scenario: Scenario, out: Path, problems: list[str], ours: set[Path]) -> None:
         self._scenario, self._out, self._problems, self._ours = scenario, out, problems, ours
         self._ids = dict(zip(scenario.addresses.tolist(), scenario.stakes.ids, strict=True))
-        self.intake, self.files, self.receipts = Intake(self._ids, _misdated(out)), 0, 0
+        self.intake, self.files, self.receipts = Intake(self._ids, _misdated(out), scenario.by_number), 0, 0
         self.notes: dict[str, None] = {}
         self.offices: list[Path] = []
         self.named: set[Path] = set()  # the sources as they were given
@@ -89,7 +89,7 @@ class _Import:
     def read(self, kind: Kind, path: Path) -> None:
         """Takes all that is sound of it, and then raises `UserError` if there was more."""
         intake = self.intake
-        intake.strangers, intake.unreadable, misdated = set(), 0, len(intake.misdated)
+        intake.strangers, intake.misnumbered, intake.unreadable, misdated = set(), set(), 0, len(intake.misdated)
         first = len(intake.readings)
         try:
             if kind == Kind.OFFICE:
@@ -121,6 +121,11 @@ class _Import:
                 f"{path} has {count:,} reports that a wrong clock dated in the future; the rest was taken. "
                 f"If it is this computer's, set it, delete {self._out / _MISDATED_FILE}, and import again"
             )
+        if misnumbered := intake.misnumbered:
+            self._problems.append(
+                f"{path} has standings of stakes whose `number` is not the one that {self._scenario.name} gives them, "
+                f"such as {min(misnumbered)}. Import with the fleet's scenario, or write those stakes' files again"
+            )
         if intake.strangers:
             raise UserError(
                 f"{path} names {len(intake.strangers):,} stakes that {self._scenario.name} lacks, such as the one "
@@ -150,7 +155,7 @@ class _Import:
                 self.receipts += count
             except OSError as error:
                 self._problems.append(f"{path} was taken, but its receipts cannot be written: {error.strerror}")
-        self.intake, self._due, self._givers = Intake(self._ids, self.intake.misdated), {}, []
+        self.intake, self._due, self._givers = Intake(self._ids, self.intake.misdated, self._scenario.by_number), {}, []
 
     def name_open_offers(self) -> None:
         """Each may have been confirmed or refused since its disk was copied. Only another source can tell."""
@@ -218,7 +223,7 @@ class _Import:
                 key = self.authority.key_for(label.office_key)
                 text = spool.receipts_text(with_seals(codes, arrivals, key) if key else codes, key)
                 self._due[path] = len(codes), text
-            if not (self.intake.strangers or self.intake.unreadable):
+            if not (self.intake.strangers or self.intake.unreadable or self.intake.misnumbered):
                 self._done.add(_digest(content, text))
         except NotTheOfficeError as why:
             self.notes[f"{self._out} gives no receipts, so the stakes keep their readings: {why}."] = None
@@ -234,7 +239,7 @@ class _Import:
             for name in TABLES:
                 for part in listed(path / name, "*.parquet"):
                     with noted_in(self._problems):
-                        if not part.name.startswith("renewed"):
+                        if not part.name.startswith(("swept", "renewed")):
                             tables.add(name, self._without_strangers(path, read_part(part, name)))
                             self.files += 1
             if flaws or len(self._problems) > known:

@@ -11,11 +11,14 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from icestake.office.audits import unmet
+from icestake.office.earlier import renewals
 from icestake.office.spool import Arrival, Label
 from icestake.record.energy import CHARGES
 from icestake.record.tables import SCHEMAS
 from icestake.stake.ports import Reading, address
-from icestake.stake.uplink import parcels, record, renewals
+from icestake.stake.sweep import runs
+from icestake.stake.uplink import parcels, record, standings, words
+from icestake.stake.uplink.periods import fresh_s
 from icestake.storage.holdings import HELD, held_table
 from icestake.storage.reading_ids import stems
 
@@ -23,8 +26,10 @@ RESTART = "restart"  # a kind of row in `reported/`
 MOST_AHEAD_S = 3600.0  # a report that is dated so long after it arrived was made by a wrong clock
 _RECEIVED = pa.field("received_s", pa.float64())  # null unless it came by a gateway
 _GATEWAY = pa.field("gateway", pa.string())
-_SERIAL = pa.field("serial", pa.int64())  # of a stake's newest news. Null in an estimate that vouches for nothing
-_ITEM = ("of_s", pa.float64()), ("about", pa.string()), ("kind", pa.string())
+_SERIAL = pa.field("serial", pa.int64())  # of the news of release 0.10.0
+_STANDING = ("number", pa.int64()), ("items", pa.int64())  # null unless it is one. A history's has no number
+_ITEM = ("of_s", pa.float64()), ("about", pa.string()), ("kind", pa.string()), ("raised", pa.bool_())
+_SET = ("is_sweep", pa.bool_()), ("since_s", pa.float64()), ("is_alarmed", pa.bool_()), ("numbers", pa.binary())
 _REPORTED = [each for each in SCHEMAS["estimates"] if each.name not in ("next_s", "cause")]  # reports have neither
 TABLES = {
     "reported": SCHEMAS["alarms"].append(_RECEIVED),
@@ -39,16 +44,17 @@ TABLES = {
     ),
     "uncollected": SCHEMAS["uncollected"].append(_RECEIVED),
     "batteries": CHARGES.append(_RECEIVED),
-    "estimates": pa.schema([*_REPORTED, ("complete", pa.bool_()), _SERIAL, _GATEWAY, _RECEIVED]),
+    "estimates": pa.schema([*_REPORTED, ("complete", pa.bool_()), _SERIAL, *_STANDING, _GATEWAY, _RECEIVED]),
+    "sweeps": pa.schema([("t_s", pa.float64()), *_SET, _GATEWAY, _RECEIVED]),
     "renewals": pa.schema([("t_s", pa.float64()), ("entry", pa.int64()), _GATEWAY, _RECEIVED]),
 }
 
 
 class Intake:
-    """Rows on their way into an office's folder. `ids` is by address."""
+    """Rows on their way into an office's folder. `ids` is by address, and `by_number` gives addresses."""
 
-    def __init__(self, ids: Mapping[int, str], misdated: Iterable[str] = ()) -> None:
-        self._ids = ids
+    def __init__(self, ids: Mapping[int, str], misdated: Iterable[str] = (), by_number: Mapping[int, int] = {}) -> None:
+        self._ids, self._by_number = ids, by_number
         self.misdated = set(misdated)  # codes of reports that came before their date. They would pass for news after it
         self._rows: dict[str, list[dict[str, Any]]] = defaultdict(list)
         self.readings: list[Reading] = []
@@ -56,6 +62,7 @@ class Intake:
         self._is_checked: list[bool] = []
         self.audits: dict[bytes, parcels.Audit] = {}  # by their parcels' codes
         self.strangers: set[int] = set()  # stakes that the scenario lacks. Nothing that names one is taken
+        self.misnumbered: set[int] = set()  # numbers that a stake claims, and the scenario gives to another or none
         self.unreadable = 0  # parcels
 
     def __len__(self) -> int:
@@ -129,6 +136,10 @@ class Intake:
             return self._add_audit(parcel, audit)
         if parcel[0] == parcels.RECORD:
             return self._add_record(parcel, received_s, latest_s)
+        if parcel[0] == parcels.STANDING:
+            return self._add_standing(label, received_s, parcel, latest_s)
+        if parcel[0] == parcels.SWEPT:
+            return self._add_swept(label, received_s, parcel, latest_s)
         if parcel[0] == parcels.RENEWALS:
             t_s, entry = renewals.unpack(parcel)
             row = {"t_s": t_s, "entry": entry, "gateway": label.stake, "received_s": received_s}
@@ -172,6 +183,32 @@ class Intake:
             if serial and len(known) == len(items) and (raised or parcel[0] == parcels.ITEMS)
         ]
         return len(known) == len(items)
+
+    def _add_standing(self, label: Label, received_s: float | None, parcel: bytes, latest_s: float) -> bool:
+        standing, number = standings.unpack(parcel, label.model), standings.number_of(parcel)
+        if (origin := standings.origin_of(parcel, self._by_number)) is None:
+            self.misnumbered.add(number or 0)
+            return False
+        if not self._knows(origin) or self._is_misdated(parcel, standing.t_s, received_s, latest_s):
+            return False
+        rows, common = self._rows, {"t_s": standing.t_s, "stake": self._ids[origin], "received_s": received_s}
+        gateway = None if received_s is None else label.stake
+        word = {"complete": not standing.total, "number": number, "items": standing.total, "gateway": gateway}
+        rows["estimates"].append(common | standing.estimate(fresh_s(label.round_s)).as_row() | word)
+        known = [item for item in standing.items if self._knows(item.about)]
+        for t_s, about, kind, raised in known:
+            item = {"about": self._ids[about], "kind": kind, "raised": raised}
+            rows["news"].append(common | item | {"of_s": t_s})
+            rows["reported"] += [] if kind == parcels.READ else [common | item | {"t_s": t_s}]
+        return len(known) == len(standing.items)
+
+    def _add_swept(self, label: Label, received_s: float | None, parcel: bytes, latest_s: float) -> bool:
+        t_s, is_sweep, word = words.unpack(parcel)
+        if self._is_misdated(parcel, t_s, received_s, latest_s):
+            return False
+        common = {"t_s": t_s, "is_sweep": is_sweep, "gateway": label.stake, "received_s": received_s}
+        self._rows["sweeps"] += [common | each._asdict() | {"numbers": runs.pack(bits)} for each, bits in word.items()]
+        return True
 
     def _add_audit(self, parcel: bytes, audit: parcels.Audit) -> bool:
         if is_known := self._knows(audit.origin, *audit.link):

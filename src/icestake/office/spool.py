@@ -22,7 +22,7 @@ from icestake.stake.model import Model, model_of
 from icestake.stake.ports import DataSheet, StakeConfig, TerrainSheet, address
 from icestake.storage.lines import checked_line, parsed_line
 
-VERSION = 2
+VERSION = 3
 SUFFIX, MISDATED, RECEIPTS_FOLDER = ".parcels", ".misdated", "receipts"
 PROBLEMS_FILE = "problems.txt"  # in a gateway's folder, for `import` to show
 PARCEL_LINE = re.compile(rb'\[[-+.\w]+,"[0-9a-f]*"\] [0-9a-f]{8}')
@@ -42,10 +42,11 @@ class Label(NamedTuple):
     speedup: float = 1.0  # of a rehearsal, whose time runs ahead of the wall clock
     version: int = VERSION
     office_key: str | None = None  # public. With one, the stake believes only receipts that it verifies
+    round_s: float = 60.0
 
     @classmethod
     def of(cls, told: StakeConfig) -> "Label":
-        return cls(told.id, told.survey, told.box, told.sheet.terrain.max_speed_m_per_day)
+        return cls(told.id, told.survey, told.box, told.sheet.terrain.max_speed_m_per_day, round_s=told.round_s)
 
     @property
     def model(self) -> Model:

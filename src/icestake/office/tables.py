@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterable, Iterator
-from itertools import groupby
+from itertools import compress, groupby
 from pathlib import Path
 
 import numpy as np
@@ -10,13 +10,24 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from icestake.files import listed, make_folder
-from icestake.office.accounts import Accounts
+from icestake.office.earlier.accounts import Accounts
+from icestake.office.earlier.renewed import renewed_estimates
 from icestake.office.identity import sift_readings
 from icestake.office.intake import RESTART, TABLES
 from icestake.office.keys import digest, remember
 from icestake.office.lapses import with_lapses
-from icestake.office.renewed import renewed_estimates
-from icestake.record.office_parts import ALARMS_PART, Count, footer, read_counts, shortfalls, uncounted, write_list
+from icestake.office.sweeps import swept_estimates
+from icestake.office.wholeness import are_whole, held_items
+from icestake.record.office_parts import (
+    ALARMS_PART,
+    LATER_COLUMNS,
+    Count,
+    footer,
+    read_counts,
+    shortfalls,
+    uncounted,
+    write_list,
+)
 from icestake.stake.ledger.disk import DERIVED_ID
 from icestake.stake.ports import DAY_S
 from icestake.storage import parquet
@@ -24,12 +35,11 @@ from icestake.storage.reading_ids import as_recorded, stems
 
 _READING, _MOMENT = ["reading", "range_m"], ["t_s", "stake"]
 _KEYS = {"reported": [*_MOMENT, "about", "kind", "raised"], "acks": _READING, "collected": _READING}
-_KEYS |= {"renewals": ["t_s", "entry"]} | {name: TABLES[name].names[:-1] for name in ("news", "conflicts")}
+_KEYS |= {"renewals": ["t_s", "entry"]} | {name: TABLES[name].names[:-1] for name in ("news", "sweeps", "conflicts")}
 _IDENTIFIED = "reported", "acks", "collected"
-_REPORT_DAYS = range(3)  # before a renewal's own, in which its report may lie
+_REPORT_DAYS = range(3)  # before a sweep's own, in which its standing may lie
 _NEWS_DAYS = range(-1, 3)  # likewise for the news that an estimate rests on
-_LAPSE_DAYS = 3  # after the one on which an alarm was last named. No run of news is in use for longer
-_WORD = [*_MOMENT, "complete", "serial", "received_s"]
+_WORD = [*_MOMENT, "complete", "items", "received_s"]
 
 
 class Tables:
@@ -57,11 +67,11 @@ class Tables:
             self._merge(name, rows)
             name, rows = "acks", _acks(rows)
         if name == "estimates":
-            rows = _judged(rows, None)
+            rows = _judged(rows, TABLES["news"].empty_table(), [])
         days = self._merge(name, rows)
         if name == "reported":
             self._write_alarms()
-        if name in ("estimates", "renewals"):
+        if name in ("estimates", "sweeps", "renewals"):
             self._days |= {day + later for day in days for later in _REPORT_DAYS}
         elif name in ("reported", "acks", "news"):
             if name != "news":
@@ -75,19 +85,22 @@ class Tables:
         self._merge("acks", acks.filter(pc.invert(pc.is_in(acks["reading"], held["reading"].combine_chunks()))))
 
     def close(self) -> None:
-        """A report or renewal may have come ahead of the report, or of the news, that it rests on."""
+        """A bit may have come ahead of its standing, and a standing ahead of the readings that it names."""
         for day in sorted(self._days):
-            reports, renewals = self._held("estimates", [day]), self._held("renewals", [day])
-            if not (len(reports) or len(renewals)):
+            reports, sweeps, renewals = (self._held(name, [day]) for name in ("estimates", "sweeps", "renewals"))
+            if not (len(reports) or len(sweeps) or len(renewals)):
                 continue
             news = self._held("news", [day - earlier for earlier in _NEWS_DAYS])
-            accounts = Accounts(news, *(self._held(name, _days_of(news["of_s"])) for name in ("reported", "acks")))
-            if not (judged := _judged(reports, accounts))["complete"].equals(reports["complete"]):
+            is_held = held_items(news, *(self._held(name, _days_of(news["of_s"])) for name in ("reported", "acks")))
+            if not (judged := _judged(reports, news, is_held))["complete"].equals(reports["complete"]):
                 self._write(_part("estimates", day), judged)
+            reports = self._held("estimates", [day - earlier for earlier in _REPORT_DAYS])
+            if len(sweeps):
+                self._write(f"estimates/swept{day:05d}.parquet", swept_estimates(sweeps, reports))
             if len(renewals):
-                reports = self._held("estimates", [day - earlier for earlier in _REPORT_DAYS])
                 sent = reports.filter(reports["gateway"].is_valid())
-                self._write(_renewed(day), renewed_estimates(renewals, sent, accounts))
+                renewed = renewed_estimates(renewals, sent, _accounts(news, is_held))
+                self._write(f"estimates/renewed{day:05d}.parquet", renewed)
         if self._days:
             self._write_alarms()
         write_list(self._out, self.counts)
@@ -119,30 +132,19 @@ class Tables:
     def _write_alarms(self) -> None:
         parts = {f"reported/{path.name}": read_part(path, "reported") for path in part_paths(self._out, "reported")}
         if parts:
-            rows = with_lapses(_alarms(pa.concat_tables(parts.values())), self._held("news"), self._words_after)
+            rows = with_lapses(_alarms(pa.concat_tables(parts.values())), self._held("news"), self._standings_after)
             self._write(ALARMS_PART, rows, map(Count.of, parts, parts.values()))
 
-    def _words_after(self, since_s: dict[str, float]) -> pa.Table:
-        """Each of these stakes' complete estimates, on the first few days from its time on which it has any."""
-        days_left, found = dict.fromkeys(since_s, _LAPSE_DAYS), [TABLES["estimates"].empty_table().select(_WORD)]
-        last_report: dict[str, int] = {}
-
-        def words(part: str, stakes: list[str]) -> pa.Table:
-            if not (stakes and (self._out / part).exists()):
-                return found[0]
-            with parquet.reading(self._out / part) as file:
-                return parquet.read_all(file, found[0].schema, {"serial": None}).filter(pc.field("stake").isin(stakes))
-
-        reported = {int(path.stem.removeprefix("day")) for path in listed(self._out / "estimates", "day?????.parquet")}
-        for day in sorted({day + later for day in reported for later in _REPORT_DAYS}):
-            due = [each for each, left in days_left.items() if left and since_s[each] < (day + 3) * DAY_S]
-            reports = words(_part("estimates", day), due)
-            last_report |= dict.fromkeys(reports["stake"].to_pylist(), day)
-            renewing = [each for each in due if each in last_report and day - last_report[each] in _REPORT_DAYS]
-            found.append(pa.concat_tables([reports, words(_renewed(day), renewing)]).filter(pc.field("complete")))
-            for each in set(found[-1]["stake"].to_pylist()):
-                days_left[each] -= since_s[each] < day * DAY_S
-        return pa.concat_tables(found)
+    def _standings_after(self, since_s: dict[str, float]) -> pa.Table:
+        """These stakes' whole standings, from a time for each."""
+        found = [TABLES["estimates"].empty_table().select(_WORD)]
+        for path in part_paths(self._out, "estimates"):
+            end_s = (int(path.stem.removeprefix("day")) + 1) * DAY_S
+            if stakes := [each for each, t_s in since_s.items() if t_s < end_s]:
+                with parquet.reading(path) as file:
+                    rows = parquet.read_all(file, found[0].schema, LATER_COLUMNS)
+                found.append(rows.filter(pc.field("stake").isin(stakes) & pc.field("items").is_valid()))
+        return pa.concat_tables(found).filter(pc.field("complete"))
 
     def _write(self, part: str, rows: pa.Table, follows: Iterable[Count] | None = None) -> None:
         """As one row group, so that a reader who listed the file before it was replaced still gets all its rows."""
@@ -174,7 +176,7 @@ def read_parts(office: Path, name: str, stem: str = "day") -> Iterator[pa.Table]
 
 def read_part(path: Path, name: str) -> pa.Table:
     with parquet.reading(path) as file:
-        return parquet.read_all(file, TABLES[name], {"serial": None})
+        return parquet.read_all(file, TABLES[name], LATER_COLUMNS)
 
 
 def _keys_of(part: str, rows: pa.Table) -> pa.Table | None:
@@ -185,10 +187,6 @@ def _keys_of(part: str, rows: pa.Table) -> pa.Table | None:
 
 def _part(name: str, day: int) -> str:
     return f"{name}/day{day:05d}.parquet"
-
-
-def _renewed(day: int) -> str:
-    return f"estimates/renewed{day:05d}.parquet"
 
 
 def _day_of(t_s: pa.ChunkedArray) -> np.ndarray:
@@ -204,12 +202,20 @@ def _acks(collected: pa.Table) -> pa.Table:
     return pa.table([collected[columns.get(name, name)] for name in TABLES["acks"].names], schema=TABLES["acks"])
 
 
-def _judged(reports: pa.Table, accounts: Accounts | None) -> pa.Table:
+def _judged(reports: pa.Table, news: pa.Table, is_held: list[bool]) -> pa.Table:
     """One that rests on news is `complete` if the office has that."""
-    serials = reports["serial"].fill_null(0).to_numpy()
-    is_whole = accounts.answer_for(reports["stake"], reports["t_s"].to_numpy(), serials) if accounts else False
-    is_complete = np.where(serials > 0, is_whole, reports["complete"].to_numpy()).astype(bool)
+    is_complete = np.array(reports["complete"].to_numpy(), bool)
+    serials, items = (reports[name].fill_null(0).to_numpy() for name in ("serial", "items"))
+    is_complete[items > 0] = are_whole(reports.filter(items > 0), news, is_held)
+    if (is_serial := serials > 0).any():
+        answers = _accounts(news, is_held).answer_for(reports["stake"], reports["t_s"].to_numpy(), serials)
+        is_complete[is_serial] = answers[is_serial]
     return reports.set_column(reports.column_names.index("complete"), "complete", pa.array(is_complete))
+
+
+def _accounts(news: pa.Table, is_held: list[bool]) -> Accounts:
+    has_serial = news["serial"].is_valid()
+    return Accounts(news.filter(has_serial), list(compress(is_held, has_serial.to_pylist())))
 
 
 def _distinct(rows: pa.Table, key: list[str]) -> pa.Table:

@@ -23,6 +23,7 @@ from icestake.world.run_folder import RUN_FILE, SCENARIO_FOLDER, read_run
 ENGINE, FORMAT = "office", 2  # the list of format 1 has only names, and is not there until it has one
 LIST_FILE, ALARMS_PART, KEYS_FOLDER = "parts.txt", "alarms/all.parquet", "keys"
 LOCK_FILE, BUSY_FILE = ".writing", ".busy"  # a writer locks both. Readers lock only the second
+LATER_COLUMNS = dict.fromkeys(("serial", "number", "items", "raised"))  # which the parts of earlier releases lack
 _FOLLOWS = {"estimates": ("reported/", "acks/", "collected/"), "alarms": ("reported/",)}
 _WRITING = b"writing\n"  # begins the list while parts may be newer than it
 _KEY, DIGEST_KEY = "icestake.office", "icestake.keys"

@@ -19,7 +19,7 @@ from icestake.errors import UserError
 from icestake.record.causes import CAUSES
 from icestake.record.estimates import Estimates
 from icestake.record.journal import journals, replay
-from icestake.record.office_parts import LIST_FILE
+from icestake.record.office_parts import LATER_COLUMNS, LIST_FILE
 from icestake.record.pulse import Pulse
 from icestake.record.tables import DEFAULTS, ELLIPSE, SCHEMAS
 from icestake.record.writer import PART_NAME
@@ -77,7 +77,7 @@ class Record:
         self.names = list(ids)
         self._known = pa.array(self.names, pa.string())
         self._sources: dict[str, dict[object, _Part | pa.Table]] = {
-            table: {} for table in (*SCHEMAS, "renewals", "batteries")
+            table: {} for table in (*SCHEMAS, "sweeps", "batteries")
         }
         self._parts: dict[str, dict[object, list[_Chunk]]] = {}
         self._chunks: dict[str, list[_Chunk]] = {}
@@ -105,7 +105,7 @@ class Record:
         for part in self._sources[table].values():
             if isinstance(part, _Part) and part.path.match(f"{stem}*[0-9].parquet"):
                 with parquet.reading(part.path, part.content) as file:
-                    yield parquet.read_all(file, schema, {"serial": None})
+                    yield parquet.read_all(file, schema, LATER_COLUMNS)
 
     @property
     def last_t_s(self) -> float | None:

@@ -46,7 +46,7 @@ class Stake:
         self._duplicates = Duplicates(config.sheet.radio)
         self._exchange_bytes = config.sheet.ranging.exchange_bytes
         self._relay = Relay(model, self._budget, self.seed, self.address)
-        self._reporter = Reporter(config, model, self._budget, disk, is_restart)
+        self._reporter = Reporter(config, model, self._budget, self._relay, disk, is_restart)
         self._planner = Planner(config, model, self._budget.agenda, self._clock.now_s)
         self.timetable = self._planner.timetable
         self._set_aside: tuple[Sequence[Frame], Sequence[Fix]] | None = None  # at brief wakes, for the next full one
@@ -153,7 +153,8 @@ class Stake:
             if life.read:
                 self._reporter.take_readings(life.read)
                 life.read = []
-            output = self._reporter.speak(now_s, output, life.ledger)
+            is_heard = not self.timetable or self.timetable.is_heard(self._clock.timer_s)
+            output = self._reporter.speak(now_s, output, life.ledger, life.neighbours, is_heard)
         relay.demand()
         planner.tick_on = relay.patterns
         sleep = self._sleep(bool(output.payloads))

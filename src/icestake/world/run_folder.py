@@ -37,6 +37,7 @@ _OWN = (
     "office",
     "reported",
     "renewals",
+    "sweeps",
     "fixes",
     INSPECTIONS_FOLDER,
     HAZARDS_FOLDER,

@@ -91,6 +91,11 @@ class Scenario:
         return designation_of(self.survey, self.start, self.crs)
 
     @cached_property
+    def by_number(self) -> dict[int, int]:
+        """Each stake's address."""
+        return dict(zip(self.stakes.numbers.tolist(), self.addresses.tolist(), strict=True))
+
+    @cached_property
     def box(self) -> tuple[float, float, float, float]:
         """The stakes' bounding box, grown by a kilometre and rounded outward to whole kilometres."""
         x0, y0 = (np.floor(np.nanmin(self.ice.xy, axis=0) / _MARGIN_M - 1) * _MARGIN_M).tolist()

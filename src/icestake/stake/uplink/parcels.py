@@ -13,11 +13,10 @@ from icestake.stake.ports import ADDRESS_BYTES, Alarm, Ellipse, Estimate, Fix, R
 from icestake.stake.radio.wire import Fields
 
 REPORT, BOOT, READINGS, FIX, RENEWALS, ALARMS, DEBUTS, ITEMS, AUDIT = range(9)  # a boot is a restart's first report
-RECORD = 11
+STANDING, SWEPT, RECORD = 9, 10, 11
 READ = "reading"  # the one kind of item that is no alarm
 ALARM_KINDS = "gps", "ranging", "moved", "clock", "lost", "cut", "opening", "speed", "spares", "unproven"
-_GRAVE = frozenset(2 * ALARM_KINDS.index(kind) + 1 for kind in ("opening", "lost"))
-_ITEM_KINDS = *ALARM_KINDS[:7], READ, *ALARM_KINDS[7:]
+ITEM_KINDS = *ALARM_KINDS[:7], READ, *ALARM_KINDS[7:]
 SERIALS, _SERIAL_BYTES = 1 << 12, 2
 CODE_BYTES, NAME_BYTES = 8, 7  # the first of a code's bytes are the same in both kinds of receipt
 _HEAD_BYTES = 1 + ADDRESS_BYTES
@@ -88,14 +87,9 @@ def fill_of(code: int) -> float | None:
 
 def needs_receipt(parcel: bytes) -> bool:
     """A report without alarms needs none, since the next one replaces it."""
-    return parcel[0] in (BOOT, READINGS, ALARMS, ITEMS, AUDIT, RECORD) or (
+    return parcel[0] in (BOOT, READINGS, ALARMS, ITEMS, AUDIT, STANDING, SWEPT, RECORD) or (
         parcel[0] == REPORT and len(parcel) >= LEAST_BYTES
     )
-
-
-def is_grave(parcel: bytes) -> bool:
-    """Whether it raises `opening` or `lost`. Those must not wait behind the hundreds of `cut` alarms of a storm."""
-    return not _GRAVE.isdisjoint(parcel[_ALARMS_AT.get(parcel[0], len(parcel)) + ADDRESS_BYTES :: _ALARM_BYTES])
 
 
 def origin_of(parcel: bytes) -> int:
@@ -157,9 +151,7 @@ def pack_items(origin: int, t_s: float, items: Sequence[Item], most_bytes: int) 
     """Each parcel has room for a serial."""
     head = bytes((ITEMS,)) + _on_air(origin) + min(max(math.floor(t_s), 0), 2**32 - 1).to_bytes(4, "little")
     packed = [
-        _ITEM.pack(
-            min(max(math.floor(at_s), -(2**31)), 2**31 - 1), _on_air(about), 2 * _ITEM_KINDS.index(kind) + raised
-        )
+        _ITEM.pack(min(max(math.floor(at_s), -(2**31)), 2**31 - 1), _on_air(about), 2 * ITEM_KINDS.index(kind) + raised)
         for at_s, about, kind, raised in items
     ]
     each = (most_bytes - _TIMED_BYTES - _SERIAL_BYTES) // _ITEM.size
@@ -175,7 +167,7 @@ def unpack_items(parcel: bytes) -> tuple[float, list[Item]]:
     if not body or len(body) % _ITEM.size:
         raise ValueError("items are cut short")
     return _time_of(parcel), [
-        Item(float(at_s), _address_at(about, 0), _ITEM_KINDS[code // 2], bool(code % 2))
+        Item(float(at_s), _address_at(about, 0), ITEM_KINDS[code // 2], bool(code % 2))
         for at_s, about, code in _ITEM.iter_unpack(body)
     ]
 

@@ -1,30 +1,27 @@
 """Which serials of each stake's news the office can answer for: it has that parcel's items, and all since a first."""
 
 from collections import defaultdict
-from collections.abc import Iterator
 
 import numpy as np
 import pyarrow as pa
 
-from icestake.stake.uplink.account import RESTATE_S, next_serial
-from icestake.stake.uplink.parcels import READ
-from icestake.stake.uplink.renewals import TICK_S
+from icestake.office.earlier.renewals import TICK_S
+from icestake.stake.ports import DAY_S
+from icestake.stake.uplink.parcels import SERIALS
 
-RUN_S = 2 * RESTATE_S  # no run of serials is in use for longer, so an older one is another life's
+RUN_S = 2 * DAY_S  # no run of serials is in use for longer, so an older one is another life's
+
+
+def next_serial(serial: int) -> int:
+    return serial % (SERIALS - 1) + 1
 
 
 class Accounts:
-    """`news` is held against the alarms in `reported` and the readings in `acks`."""
-
-    def __init__(self, news: pa.Table, reported: pa.Table, acks: pa.Table) -> None:
-        named_s = news["of_s"].to_numpy()
-        held = set(_dated(reported, named_s, "stake", "about", "kind"))
-        held.update((t_s, *ends, READ) for t_s, a, b in _dated(acks, named_s, "a", "b") for ends in ((a, b), (b, a)))
+    def __init__(self, news: pa.Table, is_held: list[bool]) -> None:
         has_items: dict[tuple[float, str, int, bool], bool] = defaultdict(lambda: True)
         made_s: dict[tuple[str, int], set[float]] = defaultdict(set)
-        for row in news.to_pylist():
-            item = row["of_s"], row["stake"], row["about"], row["kind"]
-            has_items[row["t_s"], row["stake"], row["serial"], row["is_first"]] &= item in held
+        for row, has_item in zip(news.to_pylist(), is_held, strict=True):
+            has_items[row["t_s"], row["stake"], row["serial"], row["is_first"]] &= has_item
             made_s[row["stake"], row["serial"]].add(row["t_s"])
         self._spans: dict[tuple[str, int], list[tuple[float, float]]] = defaultdict(list)
         for begun_s, stake, serial, is_first in [parcel for parcel in has_items if parcel[3]]:
@@ -42,10 +39,3 @@ class Accounts:
             spans = self._spans.get((stake, int(serials[row])), ())
             is_whole[row] = any(from_s <= t_s[row] <= until_s for from_s, until_s in spans)
         return is_whole
-
-
-def _dated(rows: pa.Table, named_s: np.ndarray, *columns: str) -> Iterator[tuple]:
-    """The rows of these seconds, each with its own in front."""
-    seconds = np.floor(rows["t_s"].to_numpy())
-    is_named = np.isin(seconds, named_s)
-    return zip(seconds[is_named].tolist(), *(rows[name].filter(is_named).to_pylist() for name in columns), strict=True)

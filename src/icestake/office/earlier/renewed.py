@@ -3,12 +3,11 @@
 import numpy as np
 import pyarrow as pa
 
-from icestake.office.accounts import Accounts
+from icestake.office.earlier.accounts import Accounts
+from icestake.office.earlier.renewals import FRESH_S, TICK_S, name_of, resolve
+from icestake.office.sweeps import AGES_S
 from icestake.record.tables import ELLIPSE
 from icestake.stake.ports import address
-from icestake.stake.uplink.renewals import FRESH_S, TICK_S, name_of, resolve
-
-_AGES_S = 2.0**33  # more than any parcel's time, so that a stake and a time make one sortable number
 
 
 def renewed_estimates(renewals: pa.Table, reports: pa.Table, accounts: Accounts | None = None) -> pa.Table:
@@ -49,6 +48,6 @@ def _candidates(renewals: pa.Table, reports: pa.Table) -> tuple[np.ndarray, np.n
     pairs = named.join(stakes, "name", join_type="inner", use_threads=False).sort_by("row")
     row, stake = pairs["row"].to_numpy(), pairs["stake"].to_numpy()
     before_s = renewals["t_s"].to_numpy()[row] + TICK_S
-    newest = np.searchsorted(owner * _AGES_S + reports["t_s"].to_numpy(), stake * _AGES_S + before_s) - 1
+    newest = np.searchsorted(owner * AGES_S + reports["t_s"].to_numpy(), stake * AGES_S + before_s) - 1
     has_one = (newest >= 0) & (owner[newest] == stake)
     return row[has_one], newest[has_one], addresses[stake[has_one]]
