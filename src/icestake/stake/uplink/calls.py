@@ -6,6 +6,7 @@ reaches.
 """
 
 import struct
+from collections import Counter
 from typing import NamedTuple
 
 from icestake.stake.flood.flood import Flood, Topic
@@ -44,8 +45,8 @@ class Calls:
         self.flood = Flood[Call](topic._replace(is_serial=True), None)
         self._own: Call | None = None  # as it passed the newest call on
         self._heard_s = 0.0  # the wake in which that first came
-        self._distances: dict[int, int] = {}  # in that call, by the sender's number
-        self._former: list[int] = []  # the parents of the call before
+        self._nearer: dict[int, int] = {}  # the distances of such neighbours since then, by their numbers
+        self._heard = Counter[int]()  # how often each was heard lately
         self.is_gateway = False  # with an uplink that works, so it heeds no other
 
     @property
@@ -55,13 +56,21 @@ class Calls:
 
     @property
     def parents(self) -> list[int]:
-        """The numbers of the neighbours that are nearer. Those that were so last time too come first."""
-        nearer = [each for each, distance in self._distances.items() if distance < (self.distance or 0)]
-        return sorted(nearer, key=lambda each: each not in self._former)[:MOST_PARENTS]
+        """The numbers of the neighbours that are nearer. Those that are heard most often come first."""
+        nearer = [each for each, distance in self._nearer.items() if distance < (self.distance or 0)]
+        return sorted(nearer, key=lambda each: -self._heard[each])[:MOST_PARENTS]
+
+    def meet(self, number: int, distance: int) -> None:
+        """Takes the distance that a neighbour was heard to have."""
+        if self._own and distance < self._own.distance and len(self._nearer) < 4 * MOST_PARENTS:
+            self._nearer[number] = distance
+            self._heard[number] += 1
+        else:
+            self._nearer.pop(number, None)
 
     def review(self, now_s: float) -> None:
         if self._own and not -1 <= now_s // self._period_s - self._own.version <= KEPT_SWEEPS:
-            self._own, self._distances = None, {}
+            self._own, self._nearer = None, {}
             self.flood.forget(None)
 
     def call(self, mesh_s: float, has_uplink: bool) -> None:
@@ -71,7 +80,7 @@ class Calls:
         if not has_uplink and sweep - version < CALL_SWEEPS - 1:
             return
         if version >= 0 and (not self._own or version > self._own.version):
-            self._own, self._distances = Call(version, 0, self._number), {}
+            self._own, self._nearer = Call(version, 0, self._number), {}
             self.flood.take(self._own, is_own=True)
 
     def hear(self, body: bytes, now_s: float) -> None:
@@ -84,10 +93,10 @@ class Calls:
         if newest - call.version > KEPT_SWEEPS or distance >= MOST_HOPS or (own and call.version < own.version):
             return
         if not own or call.version > own.version:
-            self._former, self._distances, self._heard_s, own = self.parents, {}, now_s, call
+            self._heard = Counter({each: count // 2 for each, count in self._heard.items() if count > 1})
+            self._nearer, self._heard_s, own = {}, now_s, call
         elif call.distance < own.distance and now_s == self._heard_s:  # later, its children have its word
             own = call
-        if len(self._distances) < 8 * MOST_PARENTS:
-            self._distances[int.from_bytes(sender, "little")] = distance
         self._own = own
+        self.meet(int.from_bytes(sender, "little"), distance)
         self.flood.take(own)

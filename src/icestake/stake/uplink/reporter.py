@@ -43,7 +43,7 @@ class Reporter:
         self._flares = Flares(number, model.round_s, self._calls)
         for each in (self._calls, self._flares) if is_on else ():
             relay.subscribe(each.flood, each.hear)
-        self._sweeper = Sweeper(number, model, budget, seed)
+        self._sweeper = Sweeper(number, model, budget, seed, self._calls.meet)
         self._carrier = Carrier(number, model, budget, seed)
         self._shipper = Shipper(config, self._carrier, disk)
         self._account, self._departures = Account(self._own), Departures(self._own, model)
@@ -156,7 +156,7 @@ class Reporter:
         label = self._voucher.label(self._now_s, output.estimate, self._sweeper.left_s)
         if self._calls.distance:
             self._arrived += [words.pack(Swept(self._now_s, True, {}))] * self._is_gateway
-            return self._sweeper.speak(label)
+            return self._sweeper.speak(label, self._calls.distance)
         self._arrived.append(words.pack(Swept(self._now_s, True, self._sweeper.gather(label))))
         return []
 

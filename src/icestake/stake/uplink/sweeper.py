@@ -2,7 +2,8 @@
 
 import math
 import struct
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from contextlib import suppress
 
 from icestake.stake.core.dice import Dice
 from icestake.stake.model import Model
@@ -16,31 +17,29 @@ from icestake.stake.uplink.words import Label, Word
 MEETING = "sweep"
 FEW_PARENTS, SHORT_BYTES = 3, 100  # with fewer, it speaks early in its hop's time, and sends a short word twice
 CROWD_S = 150.0  # over which a crowd's listeners spread their bits, ahead of their backbone
-MOST_HEARD = 512
+MOST_HEARD, LEAST_BYTES = 512, 24
+GROWTH = 1.5  # it keeps bytes for a word so much longer than the last
 
 
 class Sweeper:
     """In each wake: `sift`; `speak` or `gather` if it `is_due`; and `plan`."""
 
-    def __init__(self, number: int, model: Model, budget: Budget, seed: int) -> None:
+    def __init__(self, number: int, model: Model, budget: Budget, seed: int, meet: Callable[[int, int], None]) -> None:
+        """`meet` takes the number and the distance of each neighbour that is heard."""
         radio, self._sweep = model.sheet.radio, sweep_of(model.round_s)
-        self._bit, self._budget, self._seed, self._dice = (
-            1 << number,
-            budget,
-            seed,
-            Dice(struct.pack("<II", number, seed)),
-        )
+        self._own, self._budget, self._seed, self._meet = number, budget, seed, meet
+        self._dice = Dice(struct.pack("<II", number, seed))
         self._overhead_bytes = radio.frame_overhead_bytes
-        self._most_bytes = max(min(radio.max_frame_bytes, int(budget.depth) // 3) - self._overhead_bytes, 20)
+        self._most_bytes = max(min(radio.max_frame_bytes, int(budget.depth) // 3) - self._overhead_bytes, LEAST_BYTES)
         self._trip_s = NOTICE_ROUNDS * model.round_s + radio.delay_s + radio.jitter_s
-        self._heard: list[bytes] = []
+        self._heard: set[tuple[int, bytes]] = set()  # a sweep's number, and a word's body
         self._distance: int | None = None  # for which the turn is planned
         self._number, self._turn_s = 0, math.inf  # of the next sweep
         self._from_s = self._until_s = math.inf  # it listens for its children's words, and its parents' answers
         self._after = Window(0.0, 0.0)  # the last turn
         self._spoken = -1  # the last sweep's number
         self._is_thin = self._is_listener = False
-        self._size_bytes = self._overhead_bytes + 2 * words.FRAMING_BYTES  # of its last word
+        self._size_bytes = SHORT_BYTES // 2  # of its last words
 
     @property
     def is_due(self) -> bool:
@@ -52,30 +51,41 @@ class Sweeper:
         return max(self._sweep.turn_s(0, self._number) - self._budget.agenda.mesh_s, 0.0)
 
     def sift(self, frames: Sequence[Frame]) -> Sequence[Frame]:
-        """Keeps the words, and returns the rest."""
+        """Keeps the words of the next sweep, and returns all but words."""
         own = [payload for _, payload in frames if payload[:1] == words.MARK]
-        self._heard = (self._heard + own)[-MOST_HEARD:] if own else self._heard
+        coming, last = (words.seed_of(self._seed, each) for each in (self._number, self._spoken)) if own else (0, 0)
+        for frame in own:
+            if (word := words.opened(frame, coming)) and len(self._heard) < MOST_HEARD and not self._is_listener:
+                self._heard.add((self._number, word[2]))
+            if word := word or words.opened(frame, last):
+                self._meet(*word[:2])
         return [frame for frame in frames if frame[1][:1] != words.MARK] if own else frames
 
     def gather(self, own: Label | None) -> Word:
         """The word of this sweep, which it ends here."""
-        word, heard, self._heard = {own: self._bit} if own else {}, self._heard, []
-        for frame in () if self._is_listener else heard:
-            words.merge(word, words.read_frame(frame, self._seed, self._number))
+        word, heard, self._heard = {own: 1 << self._own} if own else {}, self._heard, set()
+        for number, body in heard:
+            with suppress(ValueError):
+                words.merge(word, words.read(body) if number == self._number else {})
         self._after = Window(self._turn_s, self._until_s - self._turn_s)
         self._spoken, self._distance = self._number, None
         return word
 
-    def speak(self, own: Label | None) -> list[bytes]:
+    def speak(self, own: Label | None, distance: int) -> list[bytes]:
         """The frames to send, which are paid for. If not all can be, others are left out each time."""
-        frames, budget = words.frames(self.gather(own), self._seed, self._number, self._most_bytes), self._budget
-        first = 1 + int(self._dice.roll() * len(frames))
-        frames = frames[:1] + frames[first:] + frames[1:first]
-        self._size_bytes = sum(self._overhead_bytes + len(each) for each in frames)
-        if self._is_thin and self._size_bytes <= SHORT_BYTES:
-            frames, self._size_bytes = 2 * frames, 2 * self._size_bytes
+        budget, overhead_bytes = self._budget, self._overhead_bytes
+        told = self.gather(own), self._own, distance, words.seed_of(self._seed, self._number)
+        frames = words.frames(*told, self._most_bytes)
+        size_bytes = sum(overhead_bytes + len(each) for each in frames)
+        copies = 1 + (self._is_thin and size_bytes <= SHORT_BYTES)
+        self._size_bytes = max(copies * size_bytes, (self._size_bytes + size_bytes) // 2)
         budget.agenda.post_bytes(Priority.ALARM, 0)
-        return [each for each in frames if self._pay(self._overhead_bytes + len(each))]
+        if (paid_bytes := budget.limit(Priority.ALARM)) < size_bytes:
+            frames = words.frames(*told, min(max(paid_bytes - overhead_bytes, LEAST_BYTES), self._most_bytes))
+        if frames and not any(each.is_alarmed for each in told[0]):
+            first = int(self._dice.roll() * len(frames))
+            frames = frames[first:] + frames[:first]
+        return [each for each in copies * frames if self._pay(overhead_bytes + len(each))]
 
     def plan(self, distance: int | None, parents: int, is_listener: bool, is_crowded: bool) -> None:
         """Posts the next turn, the listening before it, and its bytes."""
@@ -91,7 +101,9 @@ class Sweeper:
             self._draw_turn(distance, is_crowded)
         listen = self._after, Window(self._from_s, self._turn_s - self._from_s)
         agenda.meet(MEETING, Meeting(self._turn_s, listen))
-        agenda.post_bytes(Priority.ALARM, min(self._size_bytes, int(self._budget.depth) // 2) if distance else 0)
+        agenda.post_bytes(
+            Priority.ALARM, int(min(GROWTH * self._size_bytes, self._budget.depth / 2)) if distance else 0
+        )
 
     def _draw_turn(self, distance: int, is_crowded: bool) -> None:
         """A stake with many parents speaks late, and so carries the bits of those beside it that have few."""

@@ -72,7 +72,7 @@ class Voucher:
             self._shipper.withdraw(parcel)
         self._parcels = standings.pack(standing, *self._origin, self._model, most_bytes)
         for parcel in self._parcels:
-            self._shipper.send(parcel, self._is_urgent)
+            self._shipper.send(parcel, self._is_urgent or not is_repeat)
         self._sent_s, self._is_urgent, self._has_news = standing.t_s, False, False
         self._daily_s = periods.STANDING_S if is_repeat else self._daily_s
         self._told = [each for each in self._told if now_s - each.t_s < 1.5 * periods.KEPT_S] + [standing]

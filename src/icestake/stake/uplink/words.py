@@ -12,7 +12,6 @@ from icestake.stake.uplink.parcels import SWEPT
 
 MARK = b"\xd0"
 _CHECKSUM, _HEAD = struct.Struct("<I"), struct.Struct("<BI?")
-FRAMING_BYTES = len(MARK) + _CHECKSUM.size
 _MOST_SHIFT, _MOST_BODY = 32, 255
 
 
@@ -46,22 +45,29 @@ def merge(word: Word, other: Mapping[Label, int]) -> None:
         word[label] = word.get(label, 0) | bits
 
 
-def frames(word: Word, seed: int, sweep: int, most_bytes: int) -> list[bytes]:
-    """Alarms come first. The checksum covers the sweep's number, so a late word counts for no other."""
-    bodies = [b""]
-    for section in _sections(word, most_bytes - FRAMING_BYTES - wire.SECTION_BYTES):
-        if len(bodies[-1] + section) + FRAMING_BYTES > most_bytes:
-            bodies.append(b"")
+def frames(word: Word, sender: int, distance: int, seed: int, most_bytes: int) -> list[bytes]:
+    """Alarms come first. `seed` is from `seed_of`."""
+    bodies = [head := MARK + bytes((distance,)) + runs.varint(sender)]
+    room = most_bytes - _CHECKSUM.size
+    for section in _sections(word, room - len(head) - wire.SECTION_BYTES):
+        if len(bodies[-1] + section) > room and bodies[-1] != head:
+            bodies.append(head)
         bodies[-1] += section
-    return [MARK + body + _CHECKSUM.pack(zlib.crc32(MARK + body, _seed(seed, sweep))) for body in bodies if body]
+    return [body + _CHECKSUM.pack(zlib.crc32(body, seed)) for body in bodies if body != head]
 
 
-def read_frame(frame: bytes, seed: int, sweep: int) -> Word:
-    """Empty unless it is a sound word of that sweep."""
-    if zlib.crc32(frame, _seed(seed, sweep)) == wire.RESIDUE:
-        with suppress(ValueError):
-            return _read(frame[len(MARK) : -_CHECKSUM.size])
-    return {}
+def seed_of(survey_seed: int, sweep: int) -> int:
+    """The checksum covers the sweep's number, so a late word counts for no other sweep."""
+    return zlib.crc32(sweep.to_bytes(8, signed=True), survey_seed)
+
+
+def opened(frame: bytes, seed: int) -> tuple[int, int, bytes] | None:
+    """Its sender's number and distance, and its body. None unless it is a sound word of that sweep."""
+    with suppress(ValueError):
+        if zlib.crc32(frame, seed) == wire.RESIDUE:
+            sender, body = runs.split_varint(frame[2 : -_CHECKSUM.size])
+            return sender, frame[1], body
+    return None
 
 
 def pack(swept: Swept) -> bytes:
@@ -74,7 +80,7 @@ def unpack(parcel: bytes) -> Swept:
     if len(parcel) < _HEAD.size:
         raise ValueError("a sweep is cut short")
     _, t_s, is_sweep = _HEAD.unpack_from(parcel)
-    return Swept(float(t_s), is_sweep, _read(parcel[_HEAD.size :]))
+    return Swept(float(t_s), is_sweep, read(parcel[_HEAD.size :]))
 
 
 def _sections(word: Word, body_bytes: int) -> Iterator[bytes]:
@@ -85,7 +91,8 @@ def _sections(word: Word, body_bytes: int) -> Iterator[bytes]:
             yield wire.section(2 * shift + is_alarmed, head + piece)
 
 
-def _read(body: bytes) -> Word:
+def read(body: bytes) -> Word:
+    """Raises ValueError unless it is sound."""
     word: Word = {}
     for kind, section in wire.sections(body):
         (shift, is_alarmed), (count, piece) = divmod(kind, 2), runs.split_varint(section)
@@ -93,7 +100,3 @@ def _read(body: bytes) -> Word:
             raise ValueError("a label is too late")
         merge(word, {Label(count << shift, bool(is_alarmed)): runs.unpack(piece)})
     return word
-
-
-def _seed(seed: int, sweep: int) -> int:
-    return zlib.crc32(sweep.to_bytes(8, signed=True), seed)
