@@ -15,6 +15,7 @@ import click
 import numpy as np
 
 from benchmarks import gateways
+from benchmarks.gateways import measures
 from benchmarks.trial import parse_seeds
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
@@ -60,9 +61,10 @@ def measure(name: str, seed: int) -> str:
         }
         broken = [promise for promise, verdict in report.promises.items() if not verdict.holds]
         if shown := report.handhelds:
-            office = gateways.measure(scenario, run)
+            waits_s = np.array(measures.alarm_waits_s(scenario, run)["alarms known"] or [0])
             figures |= {"handheld": shown["usable_nearby_shown"] / max(shown["usable_nearby"], 1)}
-            figures |= {key: office[key] for key in ("in 60 rounds", "median rounds", "readings in")}
+            figures |= {"in 60 rounds": np.mean(waits_s <= 60 * ROUND_S), "median rounds": np.median(waits_s) / ROUND_S}
+            figures["readings in"] = measures.readings_in(run)
             broken += ["handhelds"] * (not shown["safe"])
     return f"{name} {seed}: " + ", ".join([*(f"{key} {value:.4g}" for key, value in figures.items()), *broken])
 

@@ -10,7 +10,7 @@ from icestake.world.builtin.scenarios import FAST_BOUND, FAST_ICE_M_PER_DAY, SPE
 
 
 def batteries(seed: int, stakes: int = 2000) -> Survey:
-    """Eight hours on slow ice, with batteries and collisions. From the third, 5% die; and a storm takes the last two."""
+    """Eight hours on slow ice, with batteries and collisions. In the third to fifth 5% die, and then comes a storm."""
     layout = Layout(stakes, max(stakes // 300, 6), seed, speed_m_per_day=1.9, storm=stakes // 8)
     calm, rng = survey(layout, 480, radio={"collisions": True}, power={}), np.random.default_rng(seed)
     plain = np.setdiff1d(np.flatnonzero(~calm.stakes.gps), sites.central(calm.stakes.xy, 1))

@@ -33,18 +33,22 @@ _SILENCING = "crash", "silence"
 def lines(run: Path, twin: Path | None = None, maps: int = 5) -> Iterator[str]:
     """`twin` is the same run without gateways."""
     scenario = load_run_scenario(run)
-    bits = Bits.of(_office(run, "sweeps"))
-    rows = np.full(scenario.stakes.numbers.max() + 1, -1)
-    rows[scenario.stakes.numbers] = np.arange(len(scenario.stakes))
-    yield from _alarms(scenario, run, bits, rows[bits.number])
-    yield from _silence(scenario, bits, rows[bits.number])
-    yield from _arrivals(scenario, run, bits, rows[bits.number])
+    for name, each in sorted(alarm_waits_s(scenario, run).items()):
+        yield f"{name}: {np.mean(np.array(each) <= HOUR_S):.1%} of {len(each)} within an hour; {_minutes(each)}"
+    yield from _silence(scenario, *_bits(scenario, run))
+    yield from _arrivals(scenario, run, *_bits(scenario, run))
     yield from _cost(scenario, run, twin)
     yield from compare_maps(scenario, run, maps)
 
 
-def _alarms(scenario: Scenario, run: Path, bits: Bits, stake: np.ndarray) -> Iterator[str]:
+def readings_in(run: Path) -> float:
+    acked, held = ({each for (each,) in _rows(folder / "acks", "reading")} for folder in (run, run / "office"))
+    return len(acked & held) / max(len(acked), 1)
+
+
+def alarm_waits_s(scenario: Scenario, run: Path) -> dict[str, list[float]]:
     """Of the stakes that had a way to a gateway for the next hour. One is known by its bit, or by its details."""
+    bits, stake = _bits(scenario, run)
     flagged, told = defaultdict(list), defaultdict(list)
     for row, t_s in zip(stake[bits.is_alarmed].tolist(), bits.t_s[bits.is_alarmed].tolist(), strict=True):
         flagged[scenario.stakes.ids[row]].append(t_s)
@@ -67,8 +71,7 @@ def _alarms(scenario: Scenario, run: Path, bits: Bits, stake: np.ndarray) -> Ite
         waits_s["alarms' details"].append(detail_s - t_s)
         if not (np.hypot(*(xy[:at] - xy[at])[times_s[:at] > t_s - LONE_S].T) < LONE_M).any():
             waits_s["lone cuts known" if alarm[2] == "cut" else "lone alarms known"].append(min(detail_s, bit_s) - t_s)
-    for name, each in sorted(waits_s.items()):
-        yield f"{name}: {np.mean(np.array(each) <= HOUR_S):.1%} of {len(each)} within an hour; {_minutes(each)}"
+    return waits_s
 
 
 def _silence(scenario: Scenario, bits: Bits, stake: np.ndarray) -> Iterator[str]:
@@ -94,9 +97,8 @@ def _arrivals(scenario: Scenario, run: Path, bits: Bits, stake: np.ndarray) -> I
     period = np.rint(bits.t_s[is_counted] / (lease_s(scenario.round_s) / 2.25)).astype(np.int64)
     arrived = len(np.unique(period * len(scenario.stakes) + stake[is_counted]))
     yield f"bits that arrive, after the first quarter: {arrived / max(len(np.unique(period)) * len(joined), 1):.3f}"
-    acked, held = ({each for (each,) in _rows(folder / "acks", "reading")} for folder in (run, run / "office"))
     fullest = max(_rows(run / "uncollected", "share"), default=[0.0])[0]
-    yield f"readings in the office: {len(acked & held) / max(len(acked), 1):.3f}; the fullest log {fullest:.2f}"
+    yield f"readings in the office: {readings_in(run):.3f}; the fullest log {fullest:.2f}"
 
 
 def _cost(scenario: Scenario, run: Path, twin: Path | None) -> Iterator[str]:
@@ -127,7 +129,7 @@ def compare_maps(scenario: Scenario, run: Path, count: int) -> Iterator[str]:
             shares.append((own.mean(), theirs.mean()))
             yield (
                 f"at {t_s / HOUR_S:.1f} h: clear {own.mean():.3f}, the office's {theirs.mean():.3f}, "
-                f"only the office's {np.mean(theirs & ~own):.3f}; usable {[round(m.usable.sum().item() / len(own), 3) for m in moments]}; "
+                f"only the office's {np.mean(theirs & ~own):.3f}; usable {[int(m.usable.sum()) for m in moments]}; "
                 f"crevasses {[len(m.crevasses) for m in moments]}"
             )
     if shares:
@@ -155,6 +157,12 @@ def _joined(scenario: Scenario, from_s: float, until_s: float) -> set[str]:
     return set(
         compress(stakes.ids, np.isin(part, part[np.setdiff1d(np.flatnonzero(stakes.gateway), struck).astype(int)]))
     )
+
+
+def _bits(scenario: Scenario, run: Path) -> tuple[Bits, np.ndarray]:
+    """And the row of each one's stake."""
+    bits, order = Bits.of(_office(run, "sweeps")), scenario.stakes.numbers.argsort()
+    return bits, order[np.searchsorted(scenario.stakes.numbers, bits.number, sorter=order)]
 
 
 def _office(run: Path, name: str) -> pa.Table:

@@ -14,15 +14,13 @@ from icestake.engines.sim import run_sim
 from icestake.field.links.seam_fit import fit_windows
 from icestake.field.zones.inspections import record_inspection
 from icestake.record.writer import RecordWriter
-from icestake.stake.ports import address
-from icestake.stake.uplink import parcels, renewals
 from icestake.times import survey_s
 from icestake.world.scenario import load_scenario
 from tests.field.conftest import stage
 from tests.field.support import HOUR_S, write
 from tests.field.test_commands import icestake, read
 from tests.field.zones.test_inspections import gap_run, inspect
-from tests.office.surveys import grid, losing
+from tests.office.surveys import grid, unheard
 
 START = datetime(2027, 6, 1, tzinfo=UTC)
 
@@ -220,12 +218,8 @@ def test_the_cut_links_of_a_dead_stake_are_no_possible_gap_and_do_not_undo_its_i
 def test_an_office_sends_no_crew_to_stakes_whose_reports_are_only_late(tmp_path):
     """Nothing arrives for four hours but the gateway's own reports, while the stakes go on hearing each other."""
 
-    def is_lost(t_s, parcel):
-        sender = renewals.unpack(parcel)[1] if parcel[0] == parcels.RENEWALS else parcels.origin_of(parcel)
-        return t_s > 2 * HOUR_S and renewals.name_of(sender) != renewals.name_of(address("s4"))
-
     scenario = load_scenario(grid(tmp_path, 4, 3, (0, 3, 5, 8, 11), [4], duration_s=6 * HOUR_S))
-    run_sim(scenario, tmp_path / "run", 1, make_stake=losing(is_lost))
+    run_sim(scenario, tmp_path / "run", 1, make_stake=unheard(scenario, {*scenario.stakes.ids} - {"s4"}, 2 * HOUR_S))
     found = open_run(office := tmp_path / "run" / "office").at().changes("4h")
     assert found["late"] and found["visits"] == []
     assert "Vanished" not in icestake("crevasses", office)

@@ -10,6 +10,7 @@ from icestake.office.intake import TABLES
 from icestake.office.spool import Arrival, Label, Spool
 from icestake.stake.ledger.disk import Changes
 from icestake.stake.ports import Ellipse, Estimate, Reading, address
+from icestake.stake.uplink import standings, words
 from icestake.stake.uplink.parcels import Report, pack_readings, pack_report
 from icestake.storage.csv_file import write_csv
 from icestake.storage.holdings import held_table
@@ -32,6 +33,15 @@ class Desk:
 
     def report(self, t_s, *alarms, is_boot=False):
         return pack_report(Report(A, t_s, ESTIMATE, 0.1, list(alarms), is_boot), Label.of(self.told[0]).model)[0]
+
+    def standing(self, t_s, *items, most_bytes=255, number=None):
+        model, number = Label.of(self.told[0]).model, self.told[0].number if number is None else number
+        return standings.pack(
+            standings.rounded(t_s, ESTIMATE, model)._replace(items=items), A, number, model, most_bytes
+        )
+
+    def swept(self, t_s, label, is_sweep=True):
+        return words.pack(words.Swept(t_s, is_sweep, {label: 1 << self.told[0].number}))
 
     def gateway(self, name, row, received_s, *parcels, **changes):
         spool = Spool(self.root / name, Label.of(replace(self.told[row], **changes)), 3600)

@@ -7,7 +7,7 @@ from click.testing import CliRunner
 from icestake.cli import main
 from icestake.engines.firmware import Stake
 from icestake.stake.ports import address
-from icestake.stake.uplink import parcels, record
+from icestake.stake.uplink import parcels, record, standings, words
 from tests.world import support
 
 X, Y, SPACING_M = 425e3, 5150e3, 44
@@ -44,6 +44,31 @@ def readings_in(parcel, stakes):
     if parcel[0] == parcels.RECORD:
         return record.resolve(parcel, record.by_tag([address(f"s{row}") for row in range(stakes)]))
     return parcels.unpack_readings(parcel) if parcel[0] == parcels.READINGS else []
+
+
+def unheard(scenario, ids, from_s):
+    """Stakes whose gateway's files then get nothing of these: no parcel, and no bit."""
+    rows = [scenario.stakes.index[each] for each in ids]
+    mask, lost = sum(1 << each for each in scenario.stakes.numbers[rows].tolist()), scenario.addresses[rows].tolist()
+
+    def left_of(parcel):
+        if parcel[0] == parcels.SWEPT:
+            swept = words.unpack(parcel)
+            return words.pack(swept._replace(word={label: bits & ~mask for label, bits in swept.word.items()}))
+        is_standing = parcel[0] == parcels.STANDING
+        origin = standings.origin_of(parcel, scenario.by_number) if is_standing else parcels.origin_of(parcel)
+        return None if origin in lost else parcel
+
+    class Unheard(Stake):
+        def speak(self, ranges_m):
+            output = super().speak(ranges_m)
+            return (
+                output._replace(parcels=[*filter(None, map(left_of, output.parcels))])
+                if self.now_s > from_s
+                else output
+            )
+
+    return Unheard
 
 
 def rows_of(run, table):

@@ -19,8 +19,8 @@ from icestake.record.check import check_runs
 from icestake.record.reader import Record
 from icestake.stake.ledger.disk import reading_id
 from icestake.stake.ports import address
-from icestake.stake.uplink.frames import MARK
-from icestake.stake.uplink.renewals import FRESH_S, TICK_S
+from icestake.stake.uplink import cargo, words
+from icestake.stake.uplink.periods import sweep_of
 from icestake.storage.salvage import entries_in
 from icestake.world.run_folder import load_run_scenario
 from icestake.world.scenario import load_scenario
@@ -65,15 +65,14 @@ def test_every_field_tool_takes_the_office_and_check_refuses_it(gapped, tmp_path
 
 def test_a_report_holds_the_whole_region_that_its_stake_published(gapped):
     published = rows_of(gapped, "estimates")
-    reports = sorted(rows_of(gapped / "office", "estimates"), key=lambda row: row["t_s"])
-    debuts_s = {report["stake"]: report["t_s"] for report in reversed(reports)}
+    lead_s = sweep_of(60.0).lead_s(12)
+    reports = rows_of(gapped / "office", "estimates")
+    assert len(reports) > 5 * 48
     for report in reports:
-        own = sorted((row for row in published if row["stake"] == report["stake"]), key=lambda row: row["t_s"])
-        (circle,), rows = report["region"], [min(own, key=lambda row: abs(row["t_s"] - report["t_s"]))]
-        if report["age_s"] == FRESH_S:  # a renewal or debut, made in the first wake after its time by a clock 2 s off
-            rows = [next(row for row in own if row["t_s"] >= report["t_s"] + off_s) for off_s in (-2, 2)]
-            if report["t_s"] == debuts_s[report["stake"]]:  # made once the stake has settled, and dated back to a tick
-                rows = [row for row in own if -2 <= row["t_s"] - report["t_s"] <= TICK_S + 2]
+        own, (circle,) = [row for row in published if row["stake"] == report["stake"]], report["region"]
+        rows = [min(own, key=lambda row: abs(row["t_s"] - report["t_s"]))]
+        if report["items"] is None:  # a bit, which was set in the stake's turn before that time
+            rows = [row for row in own if 0 <= report["t_s"] + 2 - row["t_s"] <= lead_s]
         assert any(
             all(math.hypot(e["x"] - circle["x"], e["y"] - circle["y"]) + e["a"] <= circle["a"] for e in row["region"])
             for row in rows
@@ -146,7 +145,7 @@ def test_stakes_whose_gateway_never_starts_send_nothing_for_it(tmp_path):
             return output
 
     simulate(tmp_path, [12], 1.5, fault("crash", 0, None, [12]), gap(HOUR_S, 7), make_stake=Overheard)
-    assert kinds and MARK not in kinds
+    assert kinds and not kinds & {words.MARK, cargo.MARK}
 
 
 def test_stakes_as_processes_reach_the_office_and_get_their_receipts(tmp_path):

@@ -8,22 +8,21 @@ from icestake.engines.firmware import Stake
 from icestake.engines.sim import run_sim
 from icestake.field.survey import Survey
 from icestake.stake.core.alarms import Alarms
-from icestake.stake.ports import Alarm, address
-from icestake.stake.uplink import parcels, renewals
-from icestake.stake.uplink.account import Account
-from icestake.stake.uplink.parcels import Report, needs_receipt
+from icestake.stake.uplink.parcels import READ, SWEPT, Item
+from icestake.stake.uplink.words import Label
 from icestake.world.scenario import load_scenario
-from tests.office.desk import ESTIMATE, A, B
-from tests.office.surveys import X, Y, gap, grid, losing, route, rows_of
+from tests.office.desk import READINGS, B, parcel
+from tests.office.surveys import X, Y, gap, grid, losing, route, rows_of, unheard
 
 HOUR_S = 3600
-LEASE_H = 1
+LEASE_H = 0.375
 
 
-def gapped(folder, hours, make_stake=Stake):
+def gapped(folder, hours, make_stake=Stake, silenced=()):
     """A gap opens after three hours, beyond the sixth of eight columns."""
     path = grid(folder, 8, 4, (0, 4, 7, 24, 28, 31), [8], duration_s=hours * HOUR_S, fault=[gap(3 * HOUR_S, 5)])
-    run_sim(load_scenario(path), folder / "run", 1, make_stake=make_stake)
+    scenario = load_scenario(path)
+    run_sim(scenario, folder / "run", 1, make_stake=unheard(scenario, silenced, 3 * HOUR_S) if silenced else make_stake)
     return folder / "run"
 
 
@@ -47,27 +46,46 @@ def test_a_gap_that_raises_no_alarm_is_barred_within_the_hour(tmp_path, monkeypa
 def test_ground_closes_within_the_lease_while_its_news_is_held_up(tmp_path, monkeypatch, has_alarms):
     if not has_alarms:
         monkeypatch.setattr(Alarms, "take", lambda _: [])
-    run = gapped(tmp_path, 3.4 + LEASE_H, losing(lambda t_s, parcel: t_s > 3 * HOUR_S and needs_receipt(parcel)))
+    run = gapped(tmp_path, 3.4 + LEASE_H, losing(lambda t_s, parcel: t_s > 3 * HOUR_S and parcel[0] != SWEPT))
     assert not any(row["t_s"] > 3 * HOUR_S for table in ("alarms", "acks") for row in rows_of(run / "office", table))
     assert (route(run / "office", 1, 2), route(run / "office", 1, 6.5)) == (0, 1)
 
 
-@pytest.mark.parametrize("word", ["report", "renewal"])
-def test_ground_is_closed_from_a_word_that_names_missing_news_until_that_comes(desk, word):
-    def is_closed(*sent):
-        desk.gateway("west", 0, 1300.0, *sent)
-        assert desk.take("west").exit_code == 0
-        return Survey([desk.root / "office"]).news.overdue(1300.0)[0]
+def is_closed(desk, t_s, *sent):
+    desk.gateway("west", 0, t_s, *sent)
+    assert desk.take("west").exit_code == 0
+    return Survey([desk.root / "office"]).news.overdue(t_s)[0]
 
-    account, first = Account(A, 120), Report(A, 600.0, ESTIMATE, 0.1, [], False)
-    news = account.with_alarms(desk.report(900.0, Alarm(B, "opening", True)))
-    renewal = renewals.pack(first._replace(t_s=1200.0, serial=account.serial), first)
-    later = renewal if word == "renewal" else account.with_alarms(desk.report(1200.0))
-    assert [is_closed(each) for each in (desk.report(600.0), later, news)] == [False, True, False]
+
+@pytest.mark.parametrize("is_sweep", [True, False], ids=["sweep", "flare"])
+def test_ground_is_closed_from_a_word_that_names_missing_news_until_that_comes(desk, is_sweep):
+    first, second = desk.standing(1100.0, Item(900.0, B, "opening", True), Item(950.0, B, "cut", True), most_bytes=30)
+    sent = desk.standing(600.0)[0], desk.swept(1200.0, Label(1024, True), is_sweep), first, second
+    assert [is_closed(desk, 1300.0, each) for each in sent] == [False, True, True, False]
+
+
+def test_a_standing_that_names_a_reading_counts_only_once_that_has_come(desk):
+    sent = desk.standing(900.0, Item(READINGS[0].t_s, B, READ, True))[0], parcel(READINGS[:1])
+    assert [is_closed(desk, 1000.0, each) for each in sent] == [True, False]
+
+
+def test_only_a_fresh_bit_and_a_standing_of_the_last_two_days_keep_ground_clear(desk):
+    assert not is_closed(desk, 600.0, *desk.standing(600.0))
+    assert is_closed(desk, 600.0 + 1360)
+    assert is_closed(desk, 9000.0, desk.swept(9000.0, Label(0, True), is_sweep=False))
+    assert not is_closed(desk, 47 * HOUR_S + 1340, desk.swept(47 * HOUR_S, Label()), parcel(READINGS))
+    assert is_closed(desk, 47 * HOUR_S + 1360)
+    assert is_closed(desk, 49 * HOUR_S, desk.swept(49 * HOUR_S, Label()))
+
+
+def test_a_standing_under_another_stakes_number_is_named_and_not_taken(desk):
+    desk.gateway("west", 0, 700.0, *desk.standing(600.0, number=desk.told[1].number))
+    result = desk.take("west")
+    assert result.exit_code == 1 and "`number`" in result.output and not desk.rows()["estimates"]
 
 
 def test_the_office_bars_a_gap_within_the_hour_though_its_news_is_held_up(tmp_path):
-    run = gapped(tmp_path, 4.1, losing(lambda t_s, parcel: t_s > 3 * HOUR_S and needs_receipt(parcel)))
+    run = gapped(tmp_path, 4.1, losing(lambda t_s, parcel: t_s > 3 * HOUR_S and parcel[0] != SWEPT))
     assert (route(run, 1, 6.5), route(run / "office", 1, 2)) == (1, 0)
     assert route(run / "office", 1, 6.5) == 1
 
@@ -81,13 +99,7 @@ def test_the_office_has_the_readings_that_would_show_a_steady_crevasse_within_th
     assert due <= {row["reading"] for row in rows_of(run / "office", "acks")}
 
 
-def test_the_office_bars_a_gap_within_the_hour_though_nothing_arrives_from_its_banks(tmp_path):
-    near = {renewals.name_of(address(f"s{n}")) for n in range(32) if n % 8 > 2}
-
-    def is_lost(t_s, parcel):
-        sender = renewals.unpack(parcel)[1] if parcel[0] == parcels.RENEWALS else parcels.origin_of(parcel)
-        return t_s > 3 * HOUR_S and renewals.name_of(sender) in near
-
-    run = gapped(tmp_path, 4.1, losing(is_lost))
+def test_the_office_bars_a_gap_within_half_an_hour_though_nothing_arrives_from_its_banks(tmp_path):
+    run = gapped(tmp_path, 3.5, silenced=[f"s{n}" for n in range(32) if n % 8 > 2])
     assert (route(run, 1, 6.5), route(run / "office", 1, 2)) == (1, 0)
     assert route(run / "office", 1, 6.5) == 1

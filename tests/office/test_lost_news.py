@@ -13,9 +13,9 @@ from icestake.record.alarms import standing_alarms
 from icestake.record.reader import Record
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.ports import Alarm, address
-from icestake.stake.uplink.account import Account
+from icestake.stake.uplink.parcels import Item
 from icestake.world.scenario import load_scenario
-from tests.office.desk import ESTIMATE, A, B
+from tests.office.desk import ESTIMATE, B
 from tests.office.surveys import gap, grid, icestake, losing, route, rows_of
 
 HOUR_S = 3600
@@ -120,7 +120,7 @@ def test_a_history_that_lacks_the_day_of_an_alarm_vouches_only_once_it_has_repea
     for hour, alarms in (20, [Alarm(B, "opening", True)]), (30, []), (50, []):
         outlets.take(hour * HOUR_S, SimpleNamespace(estimate=ESTIMATE, fill=None, alarms=alarms), [])
     first = min((desk.root / "data" / "history").iterdir()).rename(desk.root / "first.parcels")
-    for source, expected in ("data", [False, True]), (first, [True] * 3):
+    for source, expected in ("data", [False, True] * 2), (first, [False, True] * 3):  # only its standings vouch
         assert desk.take(source).exit_code == 0 and [row["complete"] for row in desk.rows()["estimates"]] == expected
         assert [each.t_s for each in standing_alarms(Record(desk.root / "office"))] == [20 * HOUR_S]
 
@@ -142,18 +142,16 @@ def test_a_restored_office_gets_its_lost_readings_from_the_stakes_within_a_day(t
     assert taken <= held
 
 
-def test_an_alarm_whose_clear_was_lost_ends_only_with_a_whole_run_of_news_that_leaves_it_out(desk):
-    account, alarms = Account(A, 24), [Alarm(B, kind, True) for kind in ("gps", "lost", "cut")]
+def test_an_alarm_whose_clear_was_lost_ends_only_with_a_whole_standing_that_leaves_it_out(desk):
+    items = [Item(HOUR_S, B, kind, True) for kind in ("gps", "lost", "cut")]
 
     def standing(hour, *parcels):
-        desk.gateway("west", 0, hour * HOUR_S, *parcels, account.with_alarms(desk.report(hour * HOUR_S)))
+        desk.gateway("west", 0, hour * HOUR_S, *parcels)
         assert desk.take("west").exit_code == 0
         return {each.kind for each in standing_alarms(Record(desk.root / "office"))}
 
-    assert standing(9, account.with_alarms(desk.report(HOUR_S, *alarms))) == {"gps", "lost", "cut"}
-    account.with_alarms(desk.report(10 * HOUR_S, Alarm(B, "lost", False)))
-    account.drop_past(300 * HOUR_S, bool)
-    first, second = account.restate(300 * HOUR_S)
+    assert standing(9, *desk.standing(HOUR_S, *items)) == {"gps", "lost", "cut"}
+    first, second = desk.standing(300 * HOUR_S, *items[::2], most_bytes=30)
     assert (standing(301, first), standing(302, second)) == ({"gps", "lost", "cut"}, {"gps", "cut"})
     assert desk.take("west", out="anew").exit_code == 0 and desk.rows("anew") == desk.rows()
 

@@ -1,6 +1,7 @@
 """Whoever has a stolen stake can sign frames, but cannot have another stake's readings counted as collected."""
 
 from dataclasses import replace
+from types import SimpleNamespace
 
 import pytest
 
@@ -8,6 +9,7 @@ from icestake.engines.device.config import load_config
 from icestake.fleet.provision import provision
 from icestake.fleet.replacement import stake_text
 from icestake.office.spool import Arrival, Label, Spool
+from icestake.stake.flood.relay import Relay
 from icestake.stake.ledger.disk import Changes
 from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.model import model_of
@@ -37,14 +39,19 @@ class Node:
         told, disk = self.config.told, MemoryDisk(name)
         disk.commit(Changes(add=readings))
         self.ledger, self.budget = Ledger(address(name), disk, 60.0, 0.0), Budget(told.sheet.radio, 60.0, 0.0)
-        self.reporter = Reporter(told, model_of(told.sheet, told.box, 60.0), self.budget, disk, False)
+        model = model_of(told.sheet, told.box, 60.0)
+        self.relay = Relay(model, self.budget, 0, address(name))
+        self.reporter = Reporter(told, model, self.budget, self.relay, disk, False)
 
     def wake(self, now_s, heard):
         self.budget.refill(now_s)
-        self.reporter.sift([(now_s, each) for each in heard])
+        self.budget.agenda.mesh_s = now_s
+        self.reporter.sift(self.relay.sift([(now_s, each) for each in heard]))
+        self.relay.hear(now_s, now_s - 60)
         self.reporter.listen(now_s)
         blank = dict.fromkeys(Output._fields, ()) | {"estimate": ESTIMATE, "fill": None}
-        return self.reporter.speak(now_s, Output(**blank), self.ledger)
+        output = Output(**blank)._replace(payloads=self.relay.speak(now_s))
+        return self.reporter.speak(now_s, output, self.ledger, SimpleNamespace(listens=False, crowded=False), True)
 
 
 @pytest.mark.parametrize("giver", ["the office", "a bare hash", "a stolen stake", "a false release"])
@@ -89,4 +96,4 @@ def test_a_replacement_gets_its_own_key_and_a_copy_of_anothers_file_uses_none(fl
     path.write_text(stake_text(str(fleet / "scenario.toml"), "s2", {}))
     assert told.receipt_key and load_config(path).told == told
     path.write_text((fleet / "s3" / "stake.toml").read_text().replace('id = "s3"', 'id = "s2"'))
-    assert load_config(path).told == replace(told, receipt_key=None)
+    assert load_config(path).told == replace(told, receipt_key=None, number=None)

@@ -1,7 +1,9 @@
-import pickle
 from dataclasses import replace
 from types import SimpleNamespace
 
+from numba import cloudpickle
+
+from icestake.stake.flood.relay import Relay
 from icestake.stake.model import model_of
 from icestake.stake.ports import Alarm
 from icestake.stake.radio.budget import Budget
@@ -14,9 +16,9 @@ def test_an_alarm_that_flaps_where_no_gateway_is_heard_takes_bounded_memory(tmp_
     told = Desk(tmp_path).told[0]
     told = replace(told, is_gateway=False)
     model, budget = model_of(told.sheet, told.box, told.round_s), Budget(told.sheet.radio, told.round_s, 0.0)
-    reporter, sizes = Reporter(told, model, budget, MemoryDisk(told.id), False), []
+    reporter, sizes = Reporter(told, model, budget, Relay(model, budget, 0, 1), MemoryDisk(told.id), False), []
     for wake in range(4000):
         output = SimpleNamespace(estimate=ESTIMATE, fill=None, alarms=[Alarm(B, "cut", not wake % 2)])
-        reporter.speak(60.0 * wake, output, None)
-        sizes.append(len(pickle.dumps(reporter)) if wake % 10 == 0 else 0)
+        reporter.speak(60.0 * wake, output, None, SimpleNamespace(listens=False, crowded=False), True)
+        sizes.append(len(cloudpickle.dumps(reporter)) if wake % 10 == 0 else 0)
     assert max(sizes) < 1.2 * max(sizes[:1000])

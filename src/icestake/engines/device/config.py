@@ -224,7 +224,7 @@ def config_of(file: StakeFile, path: Path) -> Config:
     owner, _, key = (file.receipt_key or "").partition("-")
     is_own = owner == f"{address(file.id):012x}"  # a copy of another stake's file would believe no receipt
     told = dataclasses.replace(told, head_start=file.head_start, receipt_key=bytes.fromhex(key) if is_own else None)
-    told = dataclasses.replace(told, number=file.number)
+    told = dataclasses.replace(told, number=file.number if is_own or not owner else None)  # a copy has another's
     if file.devices.uplink:
         refuse_small_frames(sheet.radio, path)
         told = dataclasses.replace(told, is_gateway=True)

@@ -27,7 +27,7 @@ class Flares:
     def __init__(self, number: int, round_s: float, calls: Calls) -> None:
         self._number, self._calls, self._period_s = number, calls, period_s(round_s)
         topic = Topic(SECTION, max(self._period_s / round_s, 4), 0, most_held=16, repeats=2, priority=Priority.ALARM)
-        self.flood = Flood[Flare](topic, None, lambda flare: flare.distance > 0)
+        self.flood = Flood[Flare](topic, None, _is_under_way)
         self._near_s = -math.inf  # when one was last sent or heard here
         self.arrived: list[Flare] = []  # at this gateway, until the caller takes them
 
@@ -48,3 +48,7 @@ class Flares:
     def _take(self, flare: Flare, is_own: bool = False) -> None:
         if self.flood.take(flare, is_own=is_own) and not flare.distance:
             self.arrived.append(flare)
+
+
+def _is_under_way(flare: Flare) -> bool:
+    return flare.distance > 0

@@ -103,7 +103,7 @@ class Reporter:
                 self._account.drop_readings(self._departures.holds)
                 self._shipper.hurry(list(self._account.readings))
             sent = self._sweep(output) if (is_turn := sweeper.is_due) else []
-            self._shipper.step(now_s, ledger, self._fill, self.charge, self._voucher.is_known)
+            self._shipper.step(now_s, ledger, self._fill, self.charge, self._voucher.has_gone_ahead(now_s))
             sent += carrier.speak(calls.parents, not calls.distance) if is_heard or is_turn else []
         sweeper.plan(calls.distance, len(calls.parents), neighbours.listens, neighbours.crowded)
         arrived = self._take_arrived() if self._is_gateway else ()
