@@ -29,6 +29,7 @@ class MarkCheck:
         self.is_awaited = False  # no mark has ever proven the receiver, in a fleet that uses no such receiver
         self._is_faint = False
         self._faint_m = FAINT * math.hypot(gps.sigma_m, math.sqrt(slow_m2(model)), gps.bias_sigma_m, gps.mark_sigma_m)
+        self.faint_doubt_m = self._faint_m / math.sqrt(2.0)  # on each axis
         self._track: Receiver | None = None
         self._first_s, self._last_tried = 0.0, 0  # the time of that track's first fix, and the count of its last to try
         self.misdated_s = 0.0  # by which the receiver's own time and the stake's differ. Either may be right
@@ -49,8 +50,8 @@ class MarkCheck:
 
     @property
     def doubt_m(self) -> float:
-        """On each axis. It is the same for every faint miss, so no region is computed from a mark."""
-        return self._faint_m / math.sqrt(2.0) * self._is_faint
+        """The same for every faint miss, so no region is computed from a mark."""
+        return self.faint_doubt_m * self._is_faint
 
     @property
     def has_mark(self) -> bool:

@@ -1,8 +1,8 @@
 """Errors that all of a stake's anchors may have, and that no test has excluded yet.
 
-One is their lag behind ice that outruns its bound. The other is an offset that unproven anchors may share on thin
-ground, where only a settled mesh can show it. The published region is wider meanwhile, and nothing else changes: as a
-doubt in the beacons it would blunt the tests.
+One is their lag behind ice that outruns its bound. Another is a small offset that their marks have faintly shown. The
+last is an offset that unproven anchors may share on thin ground, where only a settled mesh can show it. The published
+region is wider meanwhile, and nothing else changes: as a doubt in the beacons it would blunt the tests.
 journal/receivers/regions-hold-what-no-test-has-excluded.md has the numbers.
 """
 
@@ -24,6 +24,7 @@ VAGUE_M = 4.5  # a baseline whose length has a greater deviation tests nothing
 SETTLING_ROUNDS, HOP_ROUNDS = 75, 6.0  # until a mesh shows an offset: at least, and for each hop to the anchors
 MISFIT, STANDING = 16.0, 6.0  # the chi-square of such an offset, and that down to which it stands
 HELD_M, SHOWN_REACH = 20.0, 2.0  # a region holds this much meanwhile, and so many times what the mesh shows
+ROUNDED = 0.9  # of a doubt: the least that its code on the air leaves
 REVIEW_ROUNDS = 5  # between two tests by the mesh
 
 
@@ -42,7 +43,14 @@ class Unexcluded:
             believed = [each.last for each in beacons.held.values() if each.last and not each.verdict.excluded]
             trailing = [each for each in believed if not beacons.raised_by(each)]
             self._lagged_s, self._lag_m = beacons.fixed_s, lag_m(self._model, trailing, beacons.first_s)
-        return math.hypot(self._lag_m, self._offset_m(now_s, fellows, is_thin))
+        return math.hypot(self._lag_m, self._shared_m, self._offset_m(now_s, fellows, is_thin))
+
+    @property
+    def _shared_m(self) -> float:
+        """Where several proven anchors are in doubt, the rest may share their offset, and have passed by chance."""
+        least_m = ROUNDED * (doubt_m := self._station.mark.faint_doubt_m)
+        doubted = [each for each in self._beacons.held.values() if each.verdict.doubt_m > least_m]
+        return SHOWN_REACH * doubt_m * (sum(each.is_proven for each in doubted) >= UNTESTED)
 
     def _offset_m(self, now_s: float, fellows: Callable[[float], Fellows], is_thin: bool) -> float:
         beacons, round_s = self._beacons, self._model.round_s
