@@ -25,15 +25,15 @@ from icestake.storage.memory import MemoryDisk
 from icestake.world.builtin import Layout, Survey, survey
 
 
-def wiped(seed: int, **radio: Any) -> Survey:
-    drawn = survey(Layout(90, 5, seed), 150, radio=radio)
+def wiped(seed: int, at_round: int = 70, **radio: Any) -> Survey:
+    drawn = survey(Layout(90, 5, seed), at_round + 80, radio=radio)
     ids, xy = np.array(drawn.stakes.ids), drawn.stakes.xy
     dead = np.random.default_rng(seed).permutation(np.flatnonzero(~drawn.stakes.gps))[: len(ids) // 30]
     near = np.setdiff1d([np.argsort(np.hypot(*(xy - xy[each]).T))[1:5] for each in dead], dead)
     wipe = {"kind": "crash", "disk": "empty"}
     drawn.settings["fault"] = [
-        wipe | {"start_s": 70 * 60, "select": {"ids": ids[dead].tolist()}},
-        wipe | {"start_s": 90 * 60, "duration_s": 60, "select": {"ids": ids[near].tolist()}},
+        wipe | {"start_s": at_round * 60, "select": {"ids": ids[dead].tolist()}},
+        wipe | {"start_s": (at_round + 20) * 60, "duration_s": 60, "select": {"ids": ids[near].tolist()}},
     ]
     return drawn
 
@@ -42,6 +42,7 @@ GROUNDS: dict[str, Callable[[int], Survey]] = {
     "wipe": wiped,
     "wipe-collisions": lambda seed: wiped(seed, collisions=True),
     "wipe-scarce": lambda seed: wiped(seed, budget_bytes_per_hour=1800),
+    "wipe-scarce-later": lambda seed: wiped(seed, 400, budget_bytes_per_hour=1800),
     "calm": lambda seed: survey(Layout(300, 6, seed), 240),
     "batteries": lambda seed: survey(Layout(40, 5, seed), 1440, power={}),
     "crowd": lambda seed: survey(Layout(400, 6, seed, clusters=(300,), cluster_neighbours=250), 90),

@@ -32,7 +32,7 @@ def test_a_full_stake_refills_all_its_neighbours_in_50_rounds_though_its_links_h
             net.wipe(spoke)
         net.run(50)
         late.append(net.missing())
-    expect_failure(request, "only each link's log is sized for a worse loss than stated, not their sum")
+    expect_failure(request, "at 70% loss, a run of lost frames makes one refill in ten late")
     assert not any(late)
 
 

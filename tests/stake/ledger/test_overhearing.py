@@ -221,6 +221,19 @@ def test_a_stakes_readings_outlast_the_loss_of_its_disk_and_all_its_neighbours_a
     assert acknowledged(net) <= {reading for node in beyond for reading in node.disk}
 
 
+def test_a_reading_is_beyond_its_askers_neighbours_in_the_round_of_its_acknowledgement():
+    net = Net(grid(5), loss=0.0)
+    net.run(12)
+    hub = net.nodes[12]
+    for node in net.nodes:
+        node.ledger.admission.is_busy = True
+    hub.ledger.measured(hub.neighbours[0].address, net.t_s, 45.0)
+    while not net.acks:
+        net.run(1)
+    net.run(1)  # in which the hearers wake
+    assert any(list(node.disk) for node in net.nodes if node is not hub and node not in hub.neighbours)
+
+
 def test_in_a_single_file_each_reading_is_kept_two_stakes_beyond_either_end():
     net = Net([(each, each + 1) for each in range(7)], loss=0.0)
     net.run(12)

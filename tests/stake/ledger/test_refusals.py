@@ -141,3 +141,13 @@ def test_a_pair_that_is_full_leaves_room_for_others_and_takes_more_once_it_is_co
     for node in asker, peer:
         node.ledger.collected(node.ledger.uncollected()[1])
     assert outcome(net, asker, peer, "c" * 36) == 0
+
+
+def test_a_stake_takes_no_more_submissions_on_all_its_links_than_it_could_give_back_over_much_worse_ones():
+    net = Net([(0, spoke) for spoke in range(1, 5)], loss=0)
+    hub, *spokes = net.nodes
+    net.run(70)
+    codes = [outcome(net, spokes[number % 4], hub, f"{number:036}") for number in range(60)]
+    assert codes == sorted(codes) and 40 < codes.index(3) < 52
+    hub.ledger.collected(hub.ledger.uncollected()[1])
+    assert outcome(net, hub, spokes[0], "a" * 36) == 0

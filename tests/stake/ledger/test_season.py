@@ -1,12 +1,15 @@
 """Over a season: collections lift the debt, no flood overfills a stake, and a lone copy gets a second."""
 
+import math
 from contextlib import suppress
 from itertools import takewhile
 from types import SimpleNamespace
+from unittest.mock import patch
 
 import pytest
 
 from icestake.errors import CollectFirstError, LaterError
+from icestake.stake.ledger.backlog import Load
 from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.ledger.senders import CLOSED
 from icestake.stake.ports import DAY_S, Reading, address
@@ -103,6 +106,7 @@ def test_after_a_collection_only_the_other_end_can_say_that_it_is_still_full(is_
 
 @pytest.mark.parametrize("restart", [None, "keep", "empty"])
 @pytest.mark.parametrize("seed", range(3))
+@patch.object(Load, "submitted_limit_bytes", math.inf)  # so that the hub is full, as release 0.10.0 let it be
 def test_twelve_neighbours_that_flood_one_stake_lose_nothing_to_two_wipes(seed, restart):
     net = Net([(0, spoke) for spoke in range(1, 13)], seed, loss=0.3)
     hub, *spokes = net.nodes

@@ -183,6 +183,8 @@ class Admission:
         if not entry.reading.key:
             has_room = after - size < limit and self._load.fill < 1.0
             return Reply.HELD if has_room else Reply.FULL  # it then says so
+        if book.submitted_bytes + size > self._load.submitted_limit_bytes:
+            return Reply.FULL
         if book.owed_bytes(entry.peer) + size > self._load.link_limit_bytes:
             return Reply.FULL
         if after > CLOSED * limit:

@@ -6,11 +6,13 @@ from collections.abc import Collection
 
 from icestake.stake.ledger import records as wire
 from icestake.stake.ledger.capacity import (
+    BULK_ROUNDS,
     COUNTING_ROUNDS,
     FIRST_HOUR_S,
     FIRST_HOUR_SHARE,
     LAST_QUARTER_S,
     LAST_QUARTER_SHARE,
+    LEARNING_ROUNDS,
     REFILL_ROUNDS,
     WORST_LOSS,
     Means,
@@ -155,6 +157,11 @@ class Load:
     def link_limit_bytes(self) -> float:
         """Up to which one link takes submissions. One message's worth needs no more tries than one reading does."""
         return max(self.rated_limit_bytes * (1.0 - WORST_LOSS) / (1.0 - self._means.loss), self._means.max_room)
+
+    @property
+    def submitted_limit_bytes(self) -> float:
+        """The same for the submissions on all links. Their last tries overlap, so the bulk has all but the learning."""
+        return self.link_limit_bytes * (REFILL_ROUNDS - LEARNING_ROUNDS) / BULK_ROUNDS
 
     @property
     def has_air_for_all(self) -> bool:

@@ -14,12 +14,12 @@ from icestake.stake.ledger import delivery, packing
 from icestake.stake.ledger import records as wire
 from icestake.stake.ledger.admission import Admission
 from icestake.stake.ledger.backlog import Load
-from icestake.stake.ledger.broadcast_replicas import Spares
+from icestake.stake.ledger.broadcast_replicas import YIELD_ROUNDS, Spares
 from icestake.stake.ledger.capacity import LEAST_ROOM, Means
 from icestake.stake.ledger.cursor import hash_of
 from icestake.stake.ledger.disk import DERIVED_ID, Disk, DiskDamagedError, DiskError, Entry, each_once, peer_of
 from icestake.stake.ledger.exchange import Exchange, Synced
-from icestake.stake.ledger.overhearing import Overhearer, Retelling
+from icestake.stake.ledger.overhearing import Overhearer, to_retell
 from icestake.stake.ledger.pending import NOTHING, OWN_FRAME, RIDE_ALONG, Link
 from icestake.stake.ledger.replicas import MISSING_ROUNDS, Copies
 from icestake.stake.ledger.senders import MAX_SENDERS, News, RollCall, Rota, Senders
@@ -57,11 +57,10 @@ class Ledger:
         self.copies = Copies(own_address, self.senders, self.load, means, round_s, now_s)
         self.admission = Admission(self.load, self.senders, means, round_s)
         self.overhearer = Overhearer(own_address)
-        self._retelling = Retelling(own_address, round_s, now_s)
         self._roll_call = RollCall(self.senders, round_s, means.is_slow, means.is_cramped)
         self._rota = Rota(own_address, self.senders, round_s, now_s)
         self._own, self._tag = own_address, wire.tag(own_address)
-        self._disk, self._round_s, self._now_s = disk, round_s, now_s
+        self._disk, self._round_s, self._now_s, self._booted_s = disk, round_s, now_s, now_s
         self._max_key_bytes = min(packing.MAX_KEY_BYTES, means.max_room - wire.STAMP_BYTES - KEY_OVERHEAD_BYTES)
         self._exchange: Exchange | None = None  # None until the disk has been opened
         self._links: dict[int, Link] = {}  # the exchange's
@@ -69,6 +68,7 @@ class Ledger:
         self._doubts: dict[int, bool] = {}  # peers whose logs are yet to be checked, and whether they began empty
         self._result = Synced([], [], [])
         self._lone: Sequence[Reading] = ()
+        self._untold: list[Reading] = []  # acknowledged, and yet to be said for the neighbours
         self._failing = self._has_met = False
         self._saved_delivery = b""
         self._taken = True  # something may be waiting for a commit
@@ -145,7 +145,7 @@ class Ledger:
             self._commit(exchange)
             exchange.outbox.relax(entries)
             exchange.spares.drop(entries)
-            self._retelling.drop({entry.reading for entry in entries})
+            self._untold = [each for each in self._untold if mark_of(each) not in marks]
             self.admission.note_collection()
             self.copies.note_collection()
             return True
@@ -208,10 +208,9 @@ class Ledger:
             self.usual.clear()  # so that each sender is noted as heard now and then
             self._attempt(self._copy)
             self._has_met = True
-        if now_s >= self._retelling.due_s(self.admission.is_busy) and not self.backlog:
-            readings, relays = self._retelling.release(self.load.census)
-            if not (self.means.is_scarce or self.load.delivery.is_poor):  # there it would starve the beacons
-                self._attempt(lambda exchange: exchange.spares.retell(readings, relays, now_s))
+        is_strained = self.means.is_scarce or self.load.delivery.is_poor  # there it would keep a stake from its place
+        if self._untold and not (is_strained and self.admission.is_busy):
+            self._attempt(self._retell)
         if self._has_met:
             self._has_met = False
             self.overhearer.choose(self.senders.heard_s, now_s - MISSING_ROUNDS * self._round_s)
@@ -343,6 +342,12 @@ class Ledger:
     def is_unanswered(self, reading: Reading) -> bool:
         return reading.b in self._links and reading in self._links[reading.b].offers.owed
 
+    def _retell(self, exchange: Exchange) -> None:
+        """After a restart, its few bytes go first to asking for its refill and answering it."""
+        untold, self._untold = self._untold, []
+        from_s = max(self._now_s, self._booted_s + YIELD_ROUNDS * self._round_s * bool(self._stamp))
+        exchange.spares.retell(*to_retell(untold, self._own, self.load.census), from_s)
+
     def _is_rested(self, now_s: float, rounds: float = ANNOUNCE_ROUNDS) -> bool:
         return now_s >= self._composed_s + rounds * self._round_s
 
@@ -371,7 +376,6 @@ class Ledger:
         is_busy = is_busy or any(link.tries <= self.means.tries for link in self._links.values())
         if exchange and not is_busy and exchange.outbox.urgency(now_s) == NOTHING:
             quiet_s = min(exchange.outbox.quiet_until_s, exchange.spares.due_s, self._rota.due_s)
-            quiet_s = min(quiet_s, self._retelling.due_s(self.admission.is_busy))
             self.idle_until_s = min(quiet_s, self.copies.due_s, self._roll_call.due_s, load.rises_s)
 
     def _between_wakes(self, act: Callable[[Exchange], bool]) -> bool:
@@ -506,7 +510,7 @@ class Ledger:
         if is_write and (state := self.load.delivery.state()) != self._saved_delivery:
             exchange.slots[delivery.SLOT] = self._saved_delivery = state
         fresh, acks, notes = exchange.commit(self._now_s, self.evidence_s)
-        self._retelling.take(fresh, self._now_s)
+        self._untold += (each for each in fresh if each.last_s >= self._booted_s - self._round_s)  # not a refill's
         self._result.fresh.extend(reading for reading in fresh if reading.last_s >= self._fresh_from_s)
         if self._failing and is_write:
             self._failing = False

@@ -29,6 +29,7 @@ class Tally:
 
     size_bytes: float = 0.0  # on air
     guessed_bytes: float = 0.0  # the part of that which is not counted yet
+    submitted_bytes: float = 0.0  # about the part that submissions take
     oldest_s: float = math.inf
     newest_s: float = 0.0  # of any reading that the peer is known to have had
 
@@ -193,6 +194,12 @@ class Log:
         waiting = (each.reading for each in self.waiting if each.peer == peer and not each.collected)
         return self.tallies.get(peer, Tally()).size_bytes + sum(map(rough_bytes, waiting))
 
+    @property
+    def submitted_bytes(self) -> float:
+        """The same of the submissions in all the logs."""
+        waiting = (each.reading for each in self.waiting if each.reading.key and not each.collected)
+        return sum(self.tallies[peer].submitted_bytes for peer in self.debts()) + sum(map(rough_bytes, waiting))
+
     def commit(self, evidence_s: float | None, slots: Sequence[tuple[str, bytes]] = ()) -> Changes | None:
         """Syncs the changes, if they are due. If the disk raises, they go on waiting. Call `recount` afterwards."""
         if not self.is_due:
@@ -218,6 +225,7 @@ class Log:
                     (tally.size_bytes or LOG_BYTES) + size,
                     tally.guessed_bytes + size,
                 )
+                tally.submitted_bytes += size * bool(entry.reading.key)
                 if tally.guessed_bytes > self._most_guessed_bytes:
                     self._uncounted.add(entry.peer)
         self.cover(self.covered)
@@ -257,6 +265,7 @@ class Log:
             self._date(entry)
         readings = [each.reading for each in reversed(entries) if not (each.collected or each[:2] in self.surplus)]
         tally.oldest_s = min((reading.t_s for reading in readings), default=math.inf)
+        tally.submitted_bytes = sum(rough_bytes(reading) for reading in readings if reading.key)
         while readings:
             record, count = wire.pack_batch(self._own, peer, wire.Cargo.REFILL, readings, self._batch_room)
             tally.size_bytes += len(record) or LOG_BYTES + rough_bytes(readings[0])

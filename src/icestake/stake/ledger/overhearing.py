@@ -2,7 +2,7 @@
 
 An offer may yet be refused. So a bystander keeps it only once it has also heard the answer's code, from either end.
 The asker says that code once more, for those of its neighbours that are out of the other end's earshot.
-Only the asker's neighbours hear the offer, so the other end later says the reading itself.
+Only the asker's neighbours hear the offer, so the other end says the reading itself.
 """
 
 import heapq
@@ -18,7 +18,6 @@ from icestake.stake.ports import ADDRESS_BYTES, Reading
 FOLLOWED = 12  # senders that a stake overhears, and so about the most bystanders that keep one reading
 MOST_AWAITED = 64  # offers whose answers a bystander listens for: several for each sender that it follows
 THIN = 6  # a stake that hears fewer others has all its readings passed on by them
-RETELL_ROUNDS = 3, 90  # that readings wait for others to share their frame; and while the stake seeks its place
 _RING = 256**ADDRESS_BYTES
 _UNSETTLED = Cargo.OFFER, Cargo.REOFFER, Cargo.ECHO, Cargo.PROMPT_ECHO
 
@@ -67,28 +66,10 @@ class Overhearer:
         return (sender - self._own) % _RING
 
 
-class Retelling:
-    """Has each new reading kept round both ends of its link. See journal/readings/both-ends-neighbours-keep-it.md."""
+def to_retell(acknowledged: Iterable[Reading], own_address: int, census: int) -> tuple[list[Reading], int]:
+    """What to say at once, so that a reading is kept round both ends of its link; and how often it is to be passed on.
 
-    def __init__(self, own_address: int, round_s: float, now_s: float) -> None:
-        self._own, self._round_s, self._booted_s = own_address, round_s, now_s
-        self._readings: list[Reading] = []
-        self._since_s = math.inf
-
-    def take(self, acknowledged: Iterable[Reading], now_s: float) -> None:
-        """A refill's are overheard as they come."""
-        self._readings += (each for each in acknowledged if each.last_s >= self._booted_s - self._round_s)
-        if self._readings:
-            self._since_s = min(self._since_s, now_s)
-
-    def drop(self, collected: set[Reading]) -> None:
-        self._readings = [each for each in self._readings if each not in collected]
-
-    def due_s(self, is_busy: bool) -> float:
-        return self._since_s + RETELL_ROUNDS[is_busy] * self._round_s
-
-    def release(self, census: int) -> tuple[list[Reading], int]:
-        """What to say, and how often it is to be passed on. In a crowd, the asker's dozen followers are enough."""
-        readings, self._readings, self._since_s = self._readings, [], math.inf
-        is_thin, is_of_use = census < THIN, 1 < census <= CROWD
-        return [each for each in readings if is_of_use and (is_thin or each.b == self._own)], int(is_thin)
+    In a crowd, the asker's dozen followers are enough. See journal/readings/retell-at-once.md.
+    """
+    is_thin, is_of_use = census < THIN, 1 < census <= CROWD
+    return [each for each in acknowledged if is_of_use and (is_thin or each.b == own_address)], int(is_thin)
