@@ -18,7 +18,7 @@ from icestake.field.zones.bars import beside
 from icestake.record.crevasse_scores import true_line
 from icestake.record.reader import Record
 from icestake.stake.core.alarms import Alarms
-from icestake.stake.hazard_map.vicinity import VOUCHES, word
+from icestake.stake.hazard_map.vicinity import VOUCHES, standing
 from icestake.stake.integrity.gaps.cracks import LOOK_S, CrackWatch
 from icestake.stake.integrity.gaps.opening import RANGE_CELLS
 from icestake.stake.integrity.gaps.suspicions import Suspicions
@@ -83,7 +83,7 @@ def replay(scenario: Scenario, record: Record) -> np.ndarray:
             offsets = {peer: complex(cells[peer] - cells[row]) for peer in peers[row]}
             watch.look(now_s, offsets, float(np.hypot(*scenario.ice.velocity[row])))
             for peer in peers[row] if (gaps := watch.gaps(MAX_PEERS)) else ():
-                watches[peer].hear(now_s, word(row, VOUCHES, 1j) + gaps)
+                watches[peer].hear(now_s, standing(row, VOUCHES, 1j) + gaps)
     named = {tuple(sorted((row, about))) for row in rows for about, _ in alarms[row].standing}
     return np.array([*named], int).reshape(-1, 2)
 

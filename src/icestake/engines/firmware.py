@@ -17,8 +17,7 @@ from icestake.stake.bp.mode import Mode, coast
 from icestake.stake.core.gaussian import mahalanobis2, norm2
 from icestake.stake.core.particles import new_clouds
 from icestake.stake.core.range_model import fault_log_odds
-from icestake.stake.hazard_map import drawing, tiles
-from icestake.stake.hazard_map.sheet import Sheet
+from icestake.stake.hazard_map import drawing
 from icestake.stake.model import model_of
 from icestake.stake.ports import DAY_S, DataSheet, Fix, Frame, StakeConfig
 from icestake.stake.radio.neighbours import Neighbours
@@ -44,7 +43,7 @@ def _rehearse() -> Script:
     """Lets a few imaginary stakes find themselves, which runs every kernel once."""
     _solve_a_hinge()
     _place_an_outpost()
-    _draw_a_sheet()
+    drawing.draw(np.zeros((1, drawing.COLUMNS)), 0.0, 0.0, 0.0, 0.0, np.zeros((drawing.SIDE,) * 2))  # booked ones do
     mahalanobis2(1.0, 0.0j, 0.0j)  # only stakes whose evidence disagrees call it from Python
     fault_log_odds(0.0, 1.0, 0.05, 3.0)  # only GPS stakes with weak ties do
     norm2(0.0j)  # only stakes between anchors in a line do
@@ -90,15 +89,3 @@ def _place_an_outpost() -> None:
     """Every GPS stake of the rehearsal is in a patch. Empty lists are enough to load the kernel."""
     model = model_of(DataSheet(), _BOX, 60.0)
     place_outpost(1, unpack_patch(b"", model), Neighbours(0, 0, model).pack_list({}).words, True, model)
-
-
-def _draw_a_sheet() -> None:
-    """The rehearsal has no hazard, and may be too short for a map."""
-    sheet, alone = Sheet(0j), np.zeros((1, drawing.COLUMNS))
-    drawing.must_relay(alone)
-    drawing.draw(alone, 0.0, 0.0, 0.0, sheet.tiles, sheet.marks, 1)
-    sheet.bar(tiles.LOST, 0j, 1.0, is_new=True)
-    tiles.owes_hazard(sheet.tiles, sheet.marks)
-    sheet.compose(tiles.FAR, 100, 100, 0, 100)
-    sheet.hear([])
-    sheet.mend(sheet.base + b"\0\0" + sheet.complaint(sheet, 100))

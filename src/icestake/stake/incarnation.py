@@ -1,6 +1,5 @@
 """All of a stake that holds a time or a place: its parts, and the order in which a wake runs them."""
 
-import math
 from collections.abc import Sequence
 
 from icestake.stake.bootstrap.anchors import Anchors
@@ -8,7 +7,6 @@ from icestake.stake.clock.timekeeper import Timekeeper
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.flood.relay import Relay
 from icestake.stake.gnss.station import STAMP_ROUNDS
-from icestake.stake.hazard_map.calendar import Calendar
 from icestake.stake.hazard_map.mapper import Mapper
 from icestake.stake.integrity.displacement import Move
 from icestake.stake.integrity.failure_detector import FailureDetector
@@ -26,7 +24,7 @@ from icestake.stake.radio.budget import Supply
 from icestake.stake.radio.demands import Action, Demand, Priority
 from icestake.stake.radio.duplicates import longest_trip_s
 from icestake.stake.radio.link import KEPT_READINGS
-from icestake.stake.radio.neighbours import MUTUAL, Neighbours, tag_of
+from icestake.stake.radio.neighbours import MUTUAL, Neighbours
 from icestake.stake.radio.outbox import Outbox
 from icestake.stake.radio.transmitter import Transmitter
 from icestake.stake.reception import Reception
@@ -35,8 +33,7 @@ from icestake.stake.schedule.crowd import Crowd
 from icestake.stake.schedule.planner import Effort, Planner
 from icestake.stake.schedule.ranging import Ranger
 from icestake.stake.schedule.speaker import Speaker
-from icestake.stake.schedule.timetable import has_windows, takes_turns
-from icestake.stake.schedule.turns import part_of
+from icestake.stake.schedule.timetable import has_windows
 from icestake.stake.schedule.vigil import Vigil
 from icestake.stake.services.bookkeeper import Bookkeeper
 from icestake.stake.services.link_watch import LinkWatch
@@ -104,8 +101,8 @@ class Incarnation:
         wipe = blank_s, config.just_planted or config.is_new
         past = new_until_s, self._failure_detector.unheard, move is not None, *wipe
         self._mapper = Mapper(neighbours, alarms, budget, disk, model, seed, "map" not in without, *past)
-        if timetable and takes_turns(model):
-            self._mapper.lease.silence.keep_turns(tag_of(own), part_of)
+        self._mapper.is_unproven = lambda: anchors.beacons.unproven() > 0
+        relay.subscribe(self._mapper.sweeper.flood, self._mapper.sweeper.hear_bookings)
         watchers = self._ranger, vigil, self._failure_detector, self._mapper
         self._links = LinkWatch(neighbours, *watchers, clock, planner, alarms, model)
         self._severed = SeveredLinks(neighbours, anchors.frame, alarms, disk, model, now_s)
@@ -117,7 +114,6 @@ class Incarnation:
         self.belief, self.displacement, self._isolation = locator.belief, locator.displacement, locator.isolation
         self._beat = Beat(neighbours, anchors.beacons, tag(own), model)
         self._rousing = wire.rousing(own, framer.max_body > framer.whole_body)
-        self._edition_span_s = math.inf, -math.inf if self._is_on_battery else math.inf
         parts = neighbours, outbox, ledger, self._crowd, anchors, self.belief, locator.censor, self.displacement
         self._reception = Reception(*parts, self._isolation, model, hears_beliefs="particles" not in without)
 
@@ -151,7 +147,7 @@ class Incarnation:
         if clock.owes_word:
             planner.rouse(Effort.ERRAND)
             self._outbox.is_missed = True
-        self._links.hear(now_s, messages, all_heard)
+        self._links.hear(now_s, messages)
         planner.attend(now_s)
         clock.refill(self._transmitter)  # asleep too: the map's frames do not wait for a beat
         if self._is_on_battery:
@@ -188,8 +184,7 @@ class Incarnation:
         if planner.effort is Effort.NONE:
             estimate = self.locator.publisher.carry(now_s)
             payloads = self._mapper.speak(now_s, estimate)
-            self._follow_lease(now_s)
-            return Output(payloads, self._clock.vouch(estimate), [], [], relay_on=self._mapper.relay_on)
+            return Output(payloads, self._clock.vouch(estimate), [], [])
         self._speaker.sent_bytes = len(ranges_m) * self._model.sheet.ranging.exchange_bytes
         self._take_ranges(now_s, ranges_m)
         if planner.effort is Effort.THOUGHT:
@@ -203,11 +198,10 @@ class Incarnation:
         output = self._books.report(Output(payloads, estimate, [], self.notes, self._alarms.take()))
         self._speaker.demand(self.locator.censor.settled)
         self.ledger.admission.is_busy = not self.locator.censor.settled
-        payloads += self._mapper.speak(now_s, estimate, len(payloads))
-        self._follow_lease(now_s)
+        payloads += self._mapper.speak(now_s, estimate)
         self.notes = []
         self._rest(now_s, estimate)
-        return output._replace(payloads=payloads, estimate=self._clock.vouch(estimate), relay_on=self._mapper.relay_on)
+        return output._replace(payloads=payloads, estimate=self._clock.vouch(estimate))
 
     def _rest(self, now_s: float, estimate: Estimate) -> None:
         """Ends a wake in which the survey ran, with what it wants of the next."""
@@ -225,11 +219,6 @@ class Incarnation:
         self._links.demand(now_s, beat.is_pulsing)
         if self._reception.missed is not None or self.displacement.is_in_doubt:
             planner.rouse(Effort.THOUGHT)
-
-    def relay(self, clock_s: float, frames: Sequence[Frame], timer_s: float) -> list[bytes]:
-        now_s = self._clock.now_s + timer_s - self._clock.timer_s
-        frames = [Frame(t_s + now_s - clock_s, payload) for t_s, payload in frames]
-        return self._mapper.relay(now_s, frames) if frames else []
 
     def _hear_disputes(self, body: bytes, now_s: float) -> None:
         self.anchors.disputes.hear(body, now_s)
@@ -252,8 +241,8 @@ class Incarnation:
         elif self._alarms.standing != standing:
             self._planner.rouse(Effort.ERRAND)
         estimate = self.locator.publisher.carry(now_s)
-        payloads = self._mapper.speak(now_s, estimate) if self._planner.has_services else []
-        return Output(payloads, self._clock.vouch(estimate), [], [], relay_on=self._mapper.relay_on)
+        payloads = self._mapper.speak(now_s, estimate, is_brief=True) if self._planner.has_services else []
+        return Output(payloads, self._clock.vouch(estimate), [], [])
 
     def _take_ranges(self, now_s: float, ranges_m: Sequence[float | None]) -> None:
         if self._links.take(now_s, ranges_m, self.locator, self._reception.seat):
@@ -277,32 +266,19 @@ class Incarnation:
         due_s = min(due_s, now_s + (rounds - 0.5) * round_s)
         rousing = wire.ANY_FRAME if beat.awaits_frame else self._rousing
         agenda.post("neighbours", Demand(Action.WAKE, Priority.SURVEY, deadline_s=due_s, wake_on=rousing))
-        due_s, rousing = self._mapper.due_s, self._mapper.wake_on
-        agenda.post("map", Demand(Action.SEND, Priority.WORD, deadline_s=due_s, wake_on=rousing))
+        self._mapper.demand()
 
     def _speak(self, now_s: float, unheard: bool) -> list[bytes]:
-        self._review_timetable(now_s)
+        self._review_timetable()
         return self._speaker.speak(now_s, unheard)
 
-    def _map_needs_air(self, now_s: float) -> bool:
-        """A handheld is near, or all stakes give their words at once, which the common window could not hold."""
-        if now_s >= self._edition_span_s[1]:
-            self._edition_span_s = Calendar(self._model).general_span_s(now_s)
-            start_s = self._edition_span_s[0]
-            self._planner.agenda.post("edition", Demand(Action.LISTEN, Priority.WORD, start_s, start_s))
-        return self._planner.must_listen(now_s) or self._mapper.lease.is_held(now_s)
-
-    def _follow_lease(self, now_s: float) -> None:
-        if self._timetable and self._timetable.is_leased != self._map_needs_air(now_s):
-            self._review_timetable(now_s)
-
-    def _review_timetable(self, now_s: float) -> None:
+    def _review_timetable(self) -> None:
         if self._timetable:
             load, neighbours = self.ledger.load, self.neighbours
             is_in_doubt = self.displacement.is_in_doubt or self._isolation.wants_ranges
             is_listener = neighbours.listens and not (self._framer.has_gps or load.is_hub)
             is_busy = not self._is_calm or is_in_doubt or load.saving
-            self._timetable.review(is_busy, load.saving, is_listener, self._map_needs_air(now_s))
+            self._timetable.review(is_busy, load.saving, is_listener, False)
 
     def tags_near(self) -> set[int]:
         return self.anchors.frame.tags_beside(self.neighbours.peers)

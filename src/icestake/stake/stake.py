@@ -130,10 +130,11 @@ class Stake:
     def relay(self, now_s: float, frames: Sequence[Frame], timer_s: float) -> list[bytes]:
         self._clock.refill(self._transmitter, timer_s)
         passed_s, relay = timer_s - self._clock.timer_s, self._relay
-        frames, survey_s = relay.sift(frames, is_wake=False), self._clock.now_s + passed_s
+        relay.sift(frames, is_wake=False)
+        survey_s = self._clock.now_s + passed_s
         self._planner.tell_time(survey_s, timer_s)
         relay.hear(survey_s, self._clock.now_s)
-        return self._transmitter.send(relay.speak(survey_s) + self.life.relay(now_s, frames, timer_s))
+        return self._transmitter.send(relay.speak(survey_s))
 
     def lend(self, size_bytes: int) -> bool:
         """Between `listen` and `speak`: pays for a frame that its computer sends, if the budget has room."""

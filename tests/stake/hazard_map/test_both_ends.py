@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import numpy as np
 
 from icestake.stake.core.alarms import Alarms
-from icestake.stake.hazard_map.vicinity import VOUCHES, word
+from icestake.stake.hazard_map.vicinity import VOUCHES, standing
 from icestake.stake.integrity.gaps.cracks import CrackWatch
 from icestake.stake.integrity.gaps.records import gap, gaps_in, suspicion
 from icestake.stake.integrity.gaps.suspicions import Suspicions
@@ -15,7 +15,7 @@ from icestake.storage.memory import MemoryDisk
 
 MODEL = model_of(DataSheet(), (0.0, 0.0, 1e3, 1e3), 60.0)
 OWN, FAR_END, PEERS, HERE = 99, 1, range(1, 7), 10 + 10j
-BESIDE_A_CRACK = word(2, VOUCHES, HERE) + gap(77, 4000)
+BESIDE_A_CRACK = standing(2, VOUCHES, HERE) + gap(77, 4000)
 
 
 def suspicions():
@@ -32,7 +32,7 @@ class End:
     def read(self, t_s, range_m, count, half_s, told=b""):
         readings = [Reading(OWN, peer, t_s, 50.0, "", count, half_s, half_s) for peer in PEERS]
         self.watch.take([readings[0]._replace(range_m=range_m), *readings[1:]], now_s := t_s + half_s)
-        for body in filter(None, (told, word(FAR_END, VOUCHES, HERE) + suspicion(OWN, 2))):
+        for body in filter(None, (told, standing(FAR_END, VOUCHES, HERE) + suspicion(OWN, 2))):
             self.watch.hear(now_s, body)
             self.watch.look(now_s, {peer: 2.5 * np.exp(1j * peer) for peer in PEERS}, 0.0)
         return self
@@ -68,7 +68,7 @@ def test_a_link_that_shrinks_beside_a_known_crack_is_barred_until_it_is_as_long_
 
 def test_an_end_that_has_lost_its_disk_learns_from_the_other_that_their_link_has_shrunk():
     records = End().follow([50, 50, 49.3, 48.6, 47.9], BESIDE_A_CRACK).watch.gaps(6)
-    told = word(FAR_END, VOUCHES, HERE) + gap(OWN, gaps_in(word(OWN, VOUCHES, HERE) + records)[FAR_END])
+    told = standing(FAR_END, VOUCHES, HERE) + gap(OWN, gaps_in(standing(OWN, VOUCHES, HERE) + records)[FAR_END])
     assert End().follow([47.9] * 2, told).follow([47.9] * 4).is_barred
 
 

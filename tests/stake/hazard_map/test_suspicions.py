@@ -2,7 +2,7 @@
 
 import shapely
 
-from icestake.stake.hazard_map.vicinity import VOUCHES, word
+from icestake.stake.hazard_map.vicinity import VOUCHES, standing
 from icestake.stake.integrity.gaps.cracks import CrackWatch
 from icestake.stake.integrity.gaps.records import TAG, gap, suspicion
 from icestake.stake.integrity.gaps.suspicions import Suspicions
@@ -10,7 +10,7 @@ from icestake.stake.ports import address
 from tests.stake.hazard_map.bench import Bench, place
 from tests.stake.hazard_map.test_both_ends import FAR_END, HERE, OWN
 
-WORD, KEPT_S = word(FAR_END, VOUCHES, HERE), 3840.0
+WORD, KEPT_S = standing(FAR_END, VOUCHES, HERE), 3840.0
 
 
 def told(*bodies):
@@ -36,6 +36,7 @@ def test_a_neighbour_bars_a_link_whose_ends_agree_and_raise_no_alarm(tmp_path, m
     near, far = (address(each) & TAG for each in ("s9", "s10"))
     said = {near: suspicion(far, 2), far: suspicion(near, 1)}
     monkeypatch.setattr(CrackWatch, "gaps", lambda self, _: said.get(self._tag, b""))
+    monkeypatch.setattr(CrackWatch, "has_gaps", property(lambda self: self._tag in said))
     bench = Bench(tmp_path, 7, 4, 70, {"team": ((0, 1), 0)})
     assert bench.shown("team", 69, "hazards").covers(shapely.LineString([place(2, 1), place(2, 2)]))
     assert bench.on("team", 69)

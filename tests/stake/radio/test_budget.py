@@ -5,8 +5,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from icestake.stake.hazard_map.frames import ALERT, RECANT
-from icestake.stake.hazard_map.sender import Sender
+from icestake.stake.hazard_map.frames import CHECK, RECANT, Sender
 from icestake.stake.model import model_of
 from icestake.stake.ports import DataSheet, RadioSheet
 from icestake.stake.radio.budget import Budget, Supply
@@ -163,38 +162,35 @@ def test_the_supply_follows_from_the_data_sheet(radio, round_s, supply):
 def with_a_map(radio: RadioSheet, is_settling: bool = False) -> tuple[Budget, Sender]:
     budget = Budget(radio, 60.0, 7200.0)
     budget.agenda.post_bytes(Priority.SETTLING, int(SETTLING_SHARE * budget.depth) * is_settling)
-    return budget, Sender(budget, model_of(DataSheet(radio), (0.0, 0.0, 3e3, 3e3), 60.0), 0, True)
+    budget.agenda.post_bytes(Priority.ALERT, 26)
+    return budget, Sender(budget, model_of(DataSheet(radio), (0.0, 0.0, 3e3, 3e3), 60.0), 0)
 
 
 @pytest.mark.parametrize("collisions", [True, False])
 def test_while_readings_are_at_risk_nothing_is_reserved_for_the_map_but_it_can_recant(collisions):
     budget, sender = with_a_map(RadioSheet(collisions=collisions))
-    sender.follow_lease(True, 23)
-    sender.demand(True)
+    budget.agenda.post_bytes(Priority.PLACE, 150)
     budget.refill(7330.0)
     whole = budget.limit(Priority.RECANT)
-    assert budget.available < whole and budget.limit(Priority.TILE) > 0
+    assert budget.available < whole and budget.limit(Priority.PLACE) > 0
     budget.agenda.post_bytes(Priority.RESCUE, 60)
-    assert budget.available == whole and budget.limit(Priority.WORD) == budget.limit(Priority.TILE) == 0
-    assert sender.send(RECANT, 0, bytes(8)) != collisions
-    sender.has_vouched = True
-    assert sender.send(RECANT, 0, bytes(8))
+    assert budget.available == whole and budget.limit(Priority.WORD) == budget.limit(Priority.PLACE) == 0
+    assert budget.is_map_hushed == collisions and sender.send(RECANT, bytes(8), Priority.RECANT)
     assert budget.refill(9000.0) and (budget.limit(Priority.ALERT) == 0) == collisions
 
 
 def test_a_young_mesh_leaves_the_map_only_its_urgent_frames_and_what_the_bucket_cannot_keep():
-    budget, sender = with_a_map(RadioSheet(), is_settling=True)
-    sender.demand(True)
+    budget, _ = with_a_map(RadioSheet(), is_settling=True)
     available = budget.refill(7380.0)
     unclaimed = available - int(SHARES[Service.SURVEY].bucket * budget.depth)
-    assert available > budget.depth / 2 and not budget.limit(Priority.TILE)
+    assert available > budget.depth / 2 and not budget.limit(Priority.PLACE)
     assert budget.limit(Priority.WORD) == pytest.approx(unclaimed, abs=1)
-    assert budget.refill(9000.0) and budget.is_full and 0 < budget.limit(Priority.TILE) < 0.3 * budget.depth
+    assert budget.refill(9000.0) and budget.is_full and 0 < budget.limit(Priority.PLACE) < 0.3 * budget.depth
 
 
-def test_a_young_mesh_keeps_the_bytes_of_one_alert_from_the_survey_and_from_tiles():
+def test_a_young_mesh_keeps_the_bytes_of_one_alert_from_the_survey_and_from_words():
     budget, sender = with_a_map(RadioSheet(), is_settling=True)
     for now_s in 7212.0, 7236.0:
         budget.spend(budget.refill(now_s))
-    assert budget.limit(Priority.ALERT) == 26 and budget.limit(Priority.WORD) == budget.limit(Priority.TILE) == 0
-    assert sender.send(ALERT, 0, bytes(26 - sender.frame_cost)) and budget.limit(Priority.ALERT) == 0
+    assert budget.limit(Priority.ALERT) == 26 and budget.limit(Priority.WORD) == budget.limit(Priority.PLACE) == 0
+    assert sender.send(CHECK, bytes(26 - sender.frame_cost), Priority.ALERT) and budget.limit(Priority.ALERT) == 0

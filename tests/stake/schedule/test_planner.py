@@ -59,6 +59,6 @@ def test_only_the_surveys_own_work_rouses_it_and_only_from_its_earliest_time(pla
 
 
 def test_a_new_life_inherits_no_demand(planner):
-    planner.agenda.post_bytes(Priority.TILE, 100)
+    planner.agenda.post_bytes(Priority.PLACE, 100)
     planner.begin_life()
     assert not planner.agenda.demands and not any(planner.agenda.sizes) and planner.effort is Effort.THOUGHT

@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from icestake.stake.hazard_map.lease import Lease
+from icestake.stake.hazard_map import handheld
 from icestake.world.builtin import Layout, survey
 from icestake.world.builtin.layout import fastest
 from icestake.world.builtin.scenarios import FAST_BOUND, FAST_ICE_M_PER_DAY, storm_fault
@@ -15,8 +15,9 @@ STAKES, STORM_ROUND, STORM_ROUNDS, ROUNDS = 100, 50, 30, 130
 
 
 def test_handhelds_and_gateways_that_ask_for_every_byte_do_not_close_the_survey(tmp_path, monkeypatch):
-    """Each pulse is relayed at once, as pulses with doubts are in a large survey beside a storm."""
-    monkeypatch.setattr(Lease, "is_urgent", property(lambda _: True, lambda *_: None), raising=False)
+    """Each handheld floods a new booking in every round, and all the stakes sweep for both."""
+    monkeypatch.setattr(handheld, "REBOOKING_ROUNDS", 1)
+    monkeypatch.setattr(handheld, "RENEWAL_ROUNDS", 1)
     layout = Layout(STAKES, 6, storm=STAKES // 6, speed_m_per_day=FAST_ICE_M_PER_DAY)
     stakes = survey(layout, 1).stakes
     fringe = [stakes.ids[row] for row in np.flatnonzero(fastest(stakes, STAKES // 4) & ~stakes.in_group("storm"))]

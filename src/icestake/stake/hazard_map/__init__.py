@@ -1,4 +1,5 @@
-"""The map that the mesh carries: which ground is clear, on whose word, and until when.
+"""The map on a handheld: which ground is clear, and until when.
 
-Stakes draw it afresh in each edition, and relays spread it, so that a handheld finds it waiting beside any of them.
+A handheld floods a booking, and the stakes on that ground sweep their words towards it. It shows a cell only while its
+word is fresh, so silence closes ground by itself. docs/handheld.md describes it, and docs/wire.md has the frames.
 """

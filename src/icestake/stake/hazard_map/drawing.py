@@ -1,4 +1,4 @@
-"""What a stake works out once in an edition from the stakes around it: its clear cells, and whether it must relay.
+"""The cells round a stake that it can call clear.
 
 `around` has a row for each of them, the stake itself first, in cells from the stake.
 """
@@ -9,19 +9,15 @@ import numpy as np
 
 from icestake.stake.core.jit import inner, kernel
 from icestake.stake.hazard_map.grid import RANGE_CELLS
-from icestake.stake.hazard_map.tiles import set_bit
 
-# A stake that vouches has an OUTER of 0. Any other may stand between its two distances from X, Y.
-# RANK is 0 unless it was heard at X, Y in this edition.
+# A stake that vouches has an OUTER of 0, and did so AGE seconds ago. Any other may stand between its two distances.
 COLUMNS = 5
-X, Y, INNER, OUTER, RANK = range(COLUMNS)
+X, Y, INNER, OUTER, AGE = range(COLUMNS)
 SIDE = 5  # a stake draws a square of so many cells, with its own in the middle ...
 _KNOWN = 0.8 * RANGE_CELLS  # ... as far as any stake there would be in range of it, even on a slope
 _DIAGONAL = 1.15  # as in the central map, a triangle's longest side may be just out of earshot
 _CORNERS, _CORNER_GAP = 16, 0.2 * RANGE_CELLS  # in a crowd, a few stakes that stand apart span the same ground
 _USUAL_OF, _USUAL_SIDES = 6, 2.5  # no side is longer than so many times the distance to the sixth nearest stake
-_SURE_LINK = 0.9 * RANGE_CELLS
-_FEW = 6
 
 
 @inner
@@ -77,46 +73,22 @@ def _touches(x: float, y: float, inner: float, outer: float) -> bool:
 
 
 @kernel
-def draw(
-    around: np.ndarray, x: float, y: float, apron: float, tiles: np.ndarray, marks: np.ndarray, copies: int
-) -> None:
-    """Sets the cells around x, y that lie among vouching stakes, or in their `apron`, and where no other may stand."""
+def draw(around: np.ndarray, x: float, y: float, apron: float, pad: float, oldest_s: np.ndarray) -> np.ndarray:
+    """By column and row of the square round x, y: whether each cell lies among vouching stakes, or in their `apron`.
+
+    No other stake may stand in it, nor one whose word is older than that cell's `oldest_s`. One that vouches stands
+    within `pad` of its place.
+    """
     column, row = math.floor(x) - SIDE // 2, math.floor(y) - SIDE // 2
-    spanned = _spanned(around, column - x, row - y, apron)
+    spanned, are_clear = _spanned(around, column - x, row - y, apron), np.zeros((SIDE, SIDE), np.bool_)
     for i in range(SIDE):
         for j in range(SIDE):
             dx, dy = column + i + 0.5 - x, row + j + 0.5 - y
             corners = (3 | 3 << SIDE + 1) << i * (SIDE + 1) + j
             is_clear = spanned & corners == corners and not _touches(dx, dy, _KNOWN, 2 * _KNOWN)
             for k in range(len(around)):
-                if is_clear and around[k, OUTER] > 0:
-                    is_clear = not _touches(dx - around[k, X], dy - around[k, Y], around[k, INNER], around[k, OUTER])
-            if is_clear:
-                set_bit(tiles, marks, 0, column + i, row + j, copies, 0)
-
-
-@kernel
-def must_relay(around: np.ndarray) -> bool:
-    """Unless neighbours of higher rank, joined among themselves, reach all the others (Dai and Wu's rule k)."""
-    count, heard = len(around), 0
-    state = np.zeros(count, np.int64)  # 1 once reached, 2 once it has reached out in turn
-    first = 0
-    for i in range(1, count):
-        heard += around[i, RANK] > 0
-        if around[i, RANK] > around[0, RANK] and not first:
-            first, state[i] = i, 1
-    if not first or heard <= _FEW:
-        return True
-    i = 1
-    while i < count:
-        if state[i] == 1 and around[i, RANK] > around[0, RANK]:
-            state[i] = 2
-            for j in range(1, count):
-                if not state[j] and around[j, RANK] > 0 and _apart(around, i, j) <= _SURE_LINK:
-                    state[j] = 1
-            i = 0
-        i += 1
-    unreached = 0
-    for i in range(1, count):
-        unreached += around[i, RANK] > 0 and not state[i] and _apart(around, 0, i) <= _SURE_LINK
-    return unreached > 0
+                if is_clear and (around[k, OUTER] > 0 or around[k, AGE] > oldest_s[i, j]):
+                    outer = around[k, OUTER] if around[k, OUTER] > 0 else pad
+                    is_clear = not _touches(dx - around[k, X], dy - around[k, Y], around[k, INNER], outer)
+            are_clear[i, j] = is_clear
+    return are_clear

@@ -1,57 +1,68 @@
-"""The map's own frames: a kind, a body, a serial and a checksum. docs/wire.md gives the layout.
+"""The map's own frames: a kind, a body and a checksum. docs/wire.md gives the layout.
 
-They name no sender, so they cost less on the air than a stake's other frames and are set aside by their first byte.
+They cost less on the air than a stake's other frames, and are set aside by their first byte. A sweep's checksum covers
+the name of its area, so only a radio that holds the booking can read it.
 """
 
 import struct
 import zlib
 
+from icestake.stake.model import Model
 from icestake.stake.ports import Pattern
 from icestake.stake.radio import wire
+from icestake.stake.radio.budget import Budget
+from icestake.stake.radio.demands import Priority
 
-TILES, MEND, WORD, RECANT, ASK, RECRUIT, ALERT, RUMOUR = range(0xF0, 0x100, 2)  # the lowest bit is that of the edition
-PULSE = RECANT + 1  # neither belongs to an edition
-_TIMELESS = RECANT, PULSE
-FIRST = bytes((TILES,))  # frames from this upward are the map's ...
-FIRST_FOR_ALL = bytes((WORD,))  # ... and from this they concern more than its relays
-FOR_RELAYS = (Pattern(0, b"\xf0", FIRST),)  # these rouse a sleeping stake: any of the map's ...
-FOR_ALL = Pattern(0, b"\xfe", bytes((RECANT,))), Pattern(0, b"\xf8", bytes((ASK,)))  # ... or from a recant upward
-ALERTS, RECANTS = Pattern(0, b"\xfe", bytes((ALERT,))), Pattern(0, b"\xff", bytes((RECANT,)))
-FRAMING_BYTES, BODY = 6, slice(1, -5)
-_BYTES = [bytes((n,)) for n in range(256)]
-
-
-def _seed(survey: int, edition: int) -> int:
-    return zlib.crc32(struct.pack("<Bq", wire.VERSION, edition), survey)
+# Each begins with its sender's standing. GAPS adds links, and SWEPT cells. RECANT is from a new life.
+# CHECK asks the neighbours to range their links, and ASK for the bookings that they sweep for.
+PLAIN, ASK, GAPS, RECANT, CHECK, SWEPT = 0xE0, 0xE4, 0xF0, 0xF4, 0xF8, 0xE8
+SERIALS = 4  # in the kind's lowest bits, or a repeat would pass for the radio's duplicate
+FIRST = bytes((PLAIN,))  # frames from this upward are the map's
+ROUSING = (Pattern(0, b"\xf0", bytes((GAPS,))),)  # these end a sleep
+FRAMING_BYTES, BODY = 5, slice(1, -4)
 
 
-def kind_and_edition(frame: bytes, newest: int) -> tuple[int, int]:
-    """Of a sound frame. A recant or a pulse counts as of the newest edition."""
-    first = frame[0]
-    return (first, newest) if first in _TIMELESS else (first & ~1, newest - (newest - first) % 2)
+def _seed(survey: int, area: int) -> int:
+    return zlib.crc32(struct.pack("<BI", wire.VERSION, area), survey)
 
 
-class Editions:
-    """The checksums of one edition and the one before it. The frames of any other fail them.
+def kind_of(frame: bytes) -> int:
+    return frame[0] - frame[0] % SERIALS
 
-    A recant belongs to no edition, since a stake may restart with a wrong clock.
-    """
 
-    def __init__(self, survey: int, newest: int, serial: int = 0) -> None:
-        """Radios count from different serials, or one that says the same would pass for a duplicate."""
-        self._serial = serial
-        self._timeless = _seed(survey, -3)
-        self.seeds = [_seed(survey, newest - (newest - odd) % 2) for odd in (0, 1)]  # by the edition's lowest bit
+def seal(survey: int, kind: int, body: bytes, serial: int = 0, area: int = 0) -> bytes:
+    data = bytes((kind + serial % SERIALS,)) + body
+    return data + zlib.crc32(data, _seed(survey, area)).to_bytes(4, "little")
 
-    def close(self, edition: int) -> None:
-        """Its frames fail too from now on."""
-        self.seeds[edition % 2] ^= 1
 
-    def seal(self, kind: int, edition: int, body: bytes) -> bytes:
-        self._serial += 1
-        first, seed = (kind, self._timeless) if kind in _TIMELESS else (kind | edition % 2, self.seeds[edition % 2])
-        data = _BYTES[first] + body + _BYTES[self._serial % 256]
-        return data + zlib.crc32(data, seed).to_bytes(4, "little")
+def is_sound(frame: bytes, survey: int, area: int = 0) -> bool:
+    return frame >= FIRST and len(frame) >= FRAMING_BYTES and zlib.crc32(frame, _seed(survey, area)) == wire.RESIDUE
 
-    def is_sound(self, frame: bytes) -> bool:
-        return zlib.crc32(frame, self._timeless if frame[0] in _TIMELESS else self.seeds[frame[0] & 1]) == wire.RESIDUE
+
+class Sender:
+    """Seals a stake's frames of the map, and pays for them."""
+
+    def __init__(self, budget: Budget, model: Model, survey: int) -> None:
+        self._budget, self._survey = budget, survey
+        self.frame_cost = model.sheet.radio.frame_overhead_bytes + FRAMING_BYTES
+        self._frame_room = min(model.sheet.radio.max_frame_bytes, 255) - self.frame_cost
+        self._serial, self._out = 0, list[bytes]()
+
+    def spare(self, priority: Priority) -> int:
+        return self._budget.limit(priority)
+
+    def room(self, priority: Priority, most_bytes: float = 255) -> int:
+        """For the body of a frame that costs at most so much."""
+        return min(self._frame_room, int(min(self.spare(priority), most_bytes)) - self.frame_cost)
+
+    def send(self, kind: int, body: bytes, priority: Priority, area: int = 0) -> bool:
+        """Unless there are too few bytes."""
+        if fits := len(body) <= self.room(priority):
+            self._budget.spend(self.frame_cost + len(body), priority)
+            self._serial += 1
+            self._out.append(seal(self._survey, kind, body, self._serial, area))
+        return fits
+
+    def take(self) -> list[bytes]:
+        out, self._out = self._out, []
+        return out

@@ -9,8 +9,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from icestake.stake.hazard_map.grid import RANGE_CELLS, Grid
-from icestake.stake.hazard_map.vicinity import NO_PLACE, PAD_M, Known, Vicinity
+from icestake.stake.hazard_map.grid import RANGE_CELLS, Disc, Grid
+from icestake.stake.hazard_map.vicinity import NO_PLACE, PAD_M, Known, Vicinity, offset
 from icestake.stake.integrity.gaps.records import TAG
 from icestake.stake.integrity.gaps.tears import FEWEST_TORN
 from icestake.stake.model import Model
@@ -22,7 +22,6 @@ RANGING_ROUNDS = 3.5  # by then a new stake has ranged its nearest neighbours, i
 VAIN_TRIES, VAIN_WAKES = 3, 8  # a stake that has restarted cannot be ranged: after so many failures, or so long a wait
 YOUNG_ROUNDS = 12  # a link that is no older may have been made since that stake came
 MISFIT_ROUNDS = 6  # one result may be wild, so a second must follow within this time
-Disc = tuple[complex, float]
 
 
 @dataclass(slots=True)
@@ -128,9 +127,9 @@ class SpotChecks:
         """None while that is open. Its old place is barred anyway, and nearer stakes answer for ground further off."""
         known, peer = self._vicinity.known.get(tag), self._peer(tag)
         if known and known.doubt != NO_PLACE and known.place is not None and known.radius <= NEAREST_CELLS:
-            strayed = math.inf if known.vouched_at is None else abs(Vicinity.offset(known.place, known.vouched_at))
+            strayed = math.inf if known.vouched_at is None else abs(offset(known.place, known.vouched_at))
             is_elsewhere = known.radius + PAD_M / self._cell_m < strayed < math.inf or not search.was_m
-            return [(known.place, known.radius)] * is_elsewhere
+            return [(own + offset(known.place, own), known.radius)] * is_elsewhere
         if peer and peer.readings and not search.was_m:
             search.range_m = peer.readings[-1].range_m
         if cells := search.range_m / self._cell_m:
@@ -150,14 +149,14 @@ class SpotChecks:
             return []
         self._misfits, self._changed = {}, self._changed | misfits
         for tag, misfit in misfits.items():
-            offset = self._offset(tag, own)
+            apart = self._offset(tag, own)
             radius = min((abs(misfit.off_m) + PAD_M) / self._cell_m, NEAREST_CELLS)
-            discs += [(own + offset * (len(misfits) == 1), radius), (own + offset / 2, 0.0)]
+            discs += [(own + apart * (len(misfits) == 1), radius), (own + apart / 2, 0.0)]
         return discs
 
     def _offset(self, tag: int, own: complex) -> complex:
         known = self._vicinity.known.get(tag)
-        return Vicinity.offset(known.place, own) if known and known.place is not None else 0j
+        return offset(known.place, own) if known and known.place is not None else 0j
 
     def _peer(self, tag: int) -> Peer | None:
         return next((peer for address, peer in self._neighbours.peers.items() if address & TAG == tag), None)

@@ -1,4 +1,4 @@
-"""Where a stake stands on the map's grid, and how sure it is of that."""
+"""Where a stake stands on the map's grid, and whether it vouches for that."""
 
 import math
 
@@ -6,56 +6,37 @@ from icestake.stake.hazard_map import vicinity
 from icestake.stake.hazard_map.grid import RANGE_CELLS, Grid
 from icestake.stake.hazard_map.vicinity import NO_PLACE, PAD_M, VOUCHES, Vicinity
 from icestake.stake.model import Model
-from icestake.stake.ports import USABLE_REACH_M, Estimate
+from icestake.stake.ports import USABLE_REACH_M, Estimate, reach_m
 
-
-def reach_of(estimate: Estimate) -> float:
-    first = estimate.region[0]
-    if len(estimate.region) == 1 and first.x == estimate.x and first.y == estimate.y:
-        return first.a
-    return max(math.hypot(lobe.x - estimate.x, lobe.y - estimate.y) + lobe.a for lobe in estimate.region)
+AHEAD_ROUNDS = 15  # no handheld shows a word for longer
 
 
 class Standpoint:
+    """It is as of the last `review`."""
+
     def __init__(self, around: Vicinity, model: Model) -> None:
-        self._vicinity, self._grid, self._bound_m_per_s = around, Grid(model), model.bound_m_per_s
-        self._last_place: dict[int, complex] = {}  # of its last word that had one, by the editions for which it serves
-        self.edition = -1
-        self.estimate: Estimate
+        self._vicinity, self._grid, self._model = around, Grid(model), model
+        self.place: complex | None = None  # unless it is too vague to be of use
+        self.shown_at: complex | None = None  # that, or else its last, which is where handhelds may still show it
+        self.radius = 0.0  # about its place
+        self.is_usable = self.vouches = False
+        self.watched_until_s = -math.inf  # without a fresh range, it could have been moved, or a gap opened, unseen
 
-    @property
-    def reach_m(self) -> float:
-        return reach_of(self.estimate)
-
-    @property
-    def place(self) -> complex | None:
-        """The stake's own, unless it is too vague to be of use."""
-        is_placed = self.reach_m < RANGE_CELLS / 2 * self._grid.cell_m
-        return self._grid.place(self.estimate.x, self.estimate.y) if is_placed else None
-
-    @property
-    def shown_at(self) -> complex | None:
-        """Its place, or else the last that it gave, which is where handhelds still show it."""
-        return self.place or self._last_place.get(self.edition)
+    def review(self, now_s: float, estimate: Estimate) -> None:
+        model, cell_m, reach = self._model, self._grid.cell_m, reach_m(estimate)
+        self.place = self._grid.place(estimate.x, estimate.y) if reach < RANGE_CELLS / 2 * cell_m else None
+        self.shown_at = self.place or self.shown_at
+        self.radius = (reach + 1 if reach <= USABLE_REACH_M else 1.5 * reach + PAD_M) / cell_m
+        self.is_usable = reach + estimate.grown_m(AHEAD_ROUNDS * model.round_s, model.bound_m_per_s) <= USABLE_REACH_M
+        self.vouches = self.is_usable and self.place is not None and now_s < self.watched_until_s
 
     def whereabouts(self) -> complex | None:
-        return self.place or self._vicinity.anywhere_near(self.edition)
+        return self.place or self._vicinity.anywhere_near(self.shown_at)
 
     @property
-    def radius(self) -> float:
-        reach_m = self.reach_m
-        return (reach_m + 1 if reach_m <= USABLE_REACH_M else 1.5 * reach_m + PAD_M) / self._grid.cell_m
-
-    def doubt(self, vouches: bool) -> tuple[int, complex]:
-        """And its place, as a word gives them."""
-        if (place := self.place) is None:
-            return NO_PLACE, 0j
-        return VOUCHES if vouches else vicinity.doubt_of(self.radius), place
-
-    def last_reach_m(self, until_s: float, now_s: float) -> float:
-        """If it hears nothing more."""
-        return self.reach_m + self.estimate.grown_m(until_s - now_s, self._bound_m_per_s)
-
-    def note_word(self) -> None:
-        if (place := self.place) is not None:
-            self._last_place = dict.fromkeys((self.edition, self.edition + 1), place)
+    def standing(self) -> bytes:
+        """With which each of its frames begins."""
+        if self.place is None:
+            return vicinity.standing(self._vicinity.tag, NO_PLACE, 0j)
+        doubt = VOUCHES if self.vouches else vicinity.doubt_of(self.radius)
+        return vicinity.standing(self._vicinity.tag, doubt, self.place)

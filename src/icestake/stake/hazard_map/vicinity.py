@@ -1,43 +1,28 @@
 """The stakes around one stake, by their own word or by a neighbour's, and where those that do not vouch may stand."""
 
-import struct
-from collections.abc import Callable, Iterable
+import math
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import numpy as np
 
 from icestake.stake.hazard_map.bearings import Bearings
 from icestake.stake.hazard_map.grid import RANGE_CELLS, Grid
-from icestake.stake.integrity.gaps.records import TAG, WORD, gaps_in, tag_in
+from icestake.stake.integrity.gaps.records import TAG, WORD
 from icestake.stake.model import Model
 from icestake.stake.radio.neighbours import Neighbours
 
-# A word: a stake's tag above its doubt, then its place. The doubt is a radius, in the place's units.
-PLACE = struct.Struct("<HH")
+# A standing: a stake's tag above its doubt, then its place. The doubt is a radius, in the place's units.
 VOUCHES, NO_PLACE = 0, 255
 UNITS, _WRAP = 16, 1 << 16  # to a cell
 PAD_M = 6.0  # round where a stake was last known to stand
-MOST_KNOWN = 1024
-_FEWEST_SILENT, _SILENT_ROUNDS = 5, 5
+MOST_KNOWN, CROWDED_OUT_ROUNDS = 1024, 100  # with so many, those that have been silent for so long are forgotten
 _SHEAR = 0.1  # of the speed bound: how fast a silent neighbour may stray from this stake's own motion
 _SLANT, _BLOCKED_M = 0.8, 10.0  # a range may be this much longer than the level distance
 
 
-def word(tag: int, doubt: int, place: complex) -> bytes:
-    return (tag << 8 | doubt).to_bytes(4, "little") + pack_place(place)
-
-
-def has_no_place(body: bytes) -> bool:
-    """Whether it begins with such a word."""
-    return len(body) >= WORD.size and body[0] == NO_PLACE
-
-
-def pack_place(place: complex) -> bytes:
-    return PLACE.pack(round(place.real * UNITS) % _WRAP, round(place.imag * UNITS) % _WRAP)
-
-
-def unpack_place(body: bytes) -> complex:
-    return complex(*PLACE.unpack_from(body)) / UNITS
+def standing(tag: int, doubt: int, place: complex) -> bytes:
+    return WORD.pack(tag << 8 | doubt, round(place.real * UNITS) % _WRAP, round(place.imag * UNITS) % _WRAP)
 
 
 def doubt_of(radius: float) -> int:
@@ -45,44 +30,39 @@ def doubt_of(radius: float) -> int:
     return min(int(radius * UNITS) + 1, NO_PLACE)
 
 
-def rank_of(tag: int, day: int) -> int:
-    """Relays spend more of their batteries, so the ranks are shuffled every day."""
-    return 1 + (tag * (2 * day * 0x9E3779 + 1) & TAG)
+def offset(place: complex, own: complex) -> complex:
+    """Places wrap round on the air."""
+    apart, wrap = place - own, _WRAP // UNITS
+    return complex((apart.real + wrap / 2) % wrap - wrap / 2, (apart.imag + wrap / 2) % wrap - wrap / 2)
 
 
 @dataclass(slots=True)
 class Known:
-    edition: int = -9  # in which it was last heard, and gave `doubt`
+    heard_s: float = -math.inf  # when it gave `doubt`. Never, if it is known only by report
     doubt: int = NO_PLACE
+    placed_s: float = -math.inf  # when it gave its place, and not only its tag
     place: complex | None = None  # the last that it gave, modulo the wrap, moved along with this stake since
     radius: float = 0.0  # about `place`
-    vouched: int = -9  # the last edition for which it gave its word ...
-    vouched_at: complex | None = None  # ... and where it stood then
-    is_rumoured: bool = False  # to have lost that place
-    is_standing: bool = False  # that word has not been taken back
-    vouched_m: float = 0.0  # its range when it gave that word, if it had one
+    vouched_at: complex | None = None  # where it stood when it last vouched ...
+    vouched_m: float = 0.0  # ... and its range then, if it had one
 
 
 class Vicinity:
     def __init__(
         self,
-        own_address: int,
         neighbours: Neighbours,
-        grid: Grid,
         model: Model,
         unheard: Callable[[], dict[int, float]] = dict,
         bearings: Bearings | None = None,
     ) -> None:
         """`unheard` gives the ranges to the stakes that only an earlier life has heard."""
-        self._unheard, self._bearings = unheard, bearings
-        self.tag, self._neighbours, self._cell_m, self._model = own_address & TAG, neighbours, grid.cell_m, model
-        self.known: dict[int, Known] = {}  # this and the next are by tag
-        self._reported: dict[int, tuple[complex, float]] = {}  # discs, by others' word in this edition
-        self.open_links: dict[tuple[int, int], int] = {}  # of neighbours, by their tags: the edition of the last word
-        self.unranged: set[int] = (
-            set()
-        )  # stakes that came or restarted with no place, and have answered no exchange since
+        self._unheard, self._bearings, self._neighbours, self._model = unheard, bearings, neighbours, model
+        self.tag, self._cell_m = neighbours.address & TAG, Grid(model).cell_m
+        self._earshot = Grid(model).hop_cells
+        self.known: dict[int, Known] = {}  # by tag
+        self.unranged: set[int] = set()  # those that came or restarted with no place, and have answered no exchange
         self.overflowed = False
+        self._reports = 0
 
     @property
     def ranges_m(self) -> dict[int, float]:
@@ -94,17 +74,20 @@ class Vicinity:
         """To those peers that have given a place, by address."""
         known = {address: self.known.get(address & TAG) for address in self._neighbours.peers}
         return {
-            address: offset
+            address: apart
             for address, each in known.items()
-            if own is not None and each and each.place and (offset := self.offset(each.place, own))
+            if own is not None and each and each.place and (apart := offset(each.place, own))
         }
+
+    def has_heard(self, tag: int, since_s: float) -> bool:
+        return tag in self.known and self.known[tag].heard_s > since_s
 
     def keep_bearings(self, own: complex, missed: set[int]) -> None:
         """Of its peers, and of the stakes that it misses."""
         if self._bearings:
             tags = missed.union(self._unheard(), self.ranges_m)
             known = ((tag, self.known[tag]) for tag in tags & self.known.keys())
-            heard = {tag: (self.offset(each.place, own), each.radius) for tag, each in known if each.place is not None}
+            heard = {tag: (offset(each.place, own), each.radius) for tag, each in known if each.place is not None}
             self._bearings.keep(heard, tags)
 
     def last_known(self, tag: int, own: complex | None, own_radius: float) -> Known | None:
@@ -113,150 +96,95 @@ class Vicinity:
             return self.known.get(tag)
         return Known(place=own + disc[0], radius=disc[1] + own_radius)
 
-    def begin_edition(self, edition: int, moved: complex, passed_s: float) -> None:
-        """Stakes that have been silent for a whole edition are taken to have `moved` as this one did."""
-        self._reported, self.overflowed = {}, False
-        self.open_links = {link: told for link, told in self.open_links.items() if told >= edition - 1}
-        strayed = _SHEAR * self._model.bound_m_per_s * passed_s / self._cell_m
+    def drift(self, now_s: float, cells_per_s: complex, passed_s: float) -> None:
+        """Stakes that have been silent since are taken to have moved as this one did."""
         for known in self.known.values():
             if known.place is not None:
-                known.place += moved
+                silent_s = min(now_s - known.heard_s, passed_s)
+                strayed = _SHEAR * self._model.bound_m_per_s * silent_s / self._cell_m
+                known.place += cells_per_s * silent_s
                 known.radius = min(known.radius + strayed, max(known.radius, RANGE_CELLS / 2))
         if len(self.known) >= MOST_KNOWN:
-            self.known = {tag: known for tag, known in self.known.items() if known.edition >= edition - 2}
+            since_s = now_s - CROWDED_OUT_ROUNDS * self._model.round_s
+            self.known = {tag: known for tag, known in self.known.items() if known.heard_s > since_s}
+        self.overflowed &= len(self.known) >= MOST_KNOWN
 
-    def renew_words(self, edition: int) -> None:
-        """Those that stand serve for this edition too."""
-        for known in self.known.values():
-            known.vouched += known.is_standing and known.vouched == edition - 1
-
-    def hear(self, edition: int, body: bytes) -> Known | None:
-        """The sender's own word, and then its reports of others. Returns what is now known of the sender."""
+    def hear(self, arrived_s: float, body: bytes) -> Known | None:
+        """Takes the standing with which a frame begins. Returns what is now known of its sender."""
         head, x, y = WORD.unpack_from(body)
-        if (known := self.known.get(head >> 8)) is None:
-            if len(self.known) >= MOST_KNOWN or head >> 8 == self.tag:
-                self.overflowed = True
-                return None
-            known = self.known[head >> 8] = Known()
-        known.edition, known.doubt = edition, head & 0xFF
-        if known.doubt != NO_PLACE:
-            known.place, known.radius = complex(x, y) / UNITS, known.doubt / UNITS or PAD_M / self._cell_m
-        if known.doubt == VOUCHES:
-            known.vouched, known.vouched_at, known.is_rumoured = edition, known.place, False
-            known.is_standing = True
-            self.unranged.discard(head >> 8)
-        if len(body) > WORD.size:
-            for head, x, y in WORD.iter_unpack(body[WORD.size :]):
-                radius = (head & 0xFF) / UNITS
-                if radius and ((old := self._reported.get(head >> 8)) is None or radius < old[1]):
-                    self._reported[head >> 8] = complex(x, y) / UNITS, radius
+        if known := self._entry(head >> 8):
+            known.heard_s, known.placed_s, known.doubt = arrived_s, arrived_s, head & 0xFF
+            if known.doubt != NO_PLACE:
+                known.place, known.radius = complex(x, y) / UNITS, max(known.doubt / UNITS, PAD_M / self._cell_m)
+            if known.doubt == VOUCHES:
+                known.vouched_at = known.place
+                self.unranged.discard(head >> 8)
         return known
 
-    def hear_gaps(self, edition: int, body: bytes) -> None:
-        """Takes the open links that follow a neighbour's word."""
-        sender = tag_in(body)
-        for tag, closed in gaps_in(body).items():
-            link = min(sender, tag), max(sender, tag)
-            if not closed:
-                self.open_links.pop(link, None)
-            elif tag in self.known and sender in self.known:
-                self.open_links[link] = edition
-
-    def open_discs(self, body: bytes, own: complex) -> list[tuple[complex, float]]:
-        """Round each open link that follows a word, by the last places of its ends."""
-        return self.discs(((tag_in(body), far) for far, closed in gaps_in(body).items() if closed), own)
-
-    def discs(self, links: Iterable[tuple[int, int]], own: complex) -> list[tuple[complex, float]]:
-        """Round each of those links whose ends have given places."""
-        ends = (offsets for link in links if len(offsets := self._ends(link, own)) == 2)
-        return [(own + (near + far) / 2, abs(near - far) / 2) for near, far in ends]
-
-    def _ends(self, link: tuple[int, int], own: complex) -> list[complex]:
-        places = [known.place for tag in link if (known := self.known.get(tag)) and known.place is not None]
-        return [self.offset(place, own) for place in places]
-
-    def triangle(self, link: tuple[int, int], own: complex) -> tuple[complex, float] | None:
-        """The middle of the triangle that this stake makes with a link, and its distance. None if it makes none."""
-        offsets = self._ends(link, own)
-        if len(offsets) < 2 or max(map(abs, offsets)) > RANGE_CELLS:
+    def hear_tag(self, arrived_s: float, short: bytes, since_s: float) -> int | None:
+        """With so little of its tag, a stake vouches where it last stood. Returns all of it, if it said where since."""
+        wanted, span = int.from_bytes(short, "little"), 256 ** len(short)
+        tags = [tag for tag in self.known if tag % span == wanted]
+        if len(tags) != 1 or (known := self.known[tags[0]]).placed_s < since_s or known.doubt == NO_PLACE:
             return None
-        return own + sum(offsets) / 3, abs(sum(offsets)) / 3
+        known.heard_s, known.doubt, known.vouched_at = arrived_s, VOUCHES, known.place
+        return tags[0]
 
-    def reports(self, edition: int, own: complex, now_s: float, most: int) -> bytes:
-        """Where the stakes that do not vouch or have gone quiet may stand, for those whose link to them is dead."""
-        peers = {address & TAG: peer for address, peer in self._neighbours.peers.items()}
-        quiet_s, ranges_m, found = now_s - self._neighbours.absent_s / 3, self.ranges_m, []
-        for tag in self.known.keys() | peers.keys():
-            known, peer = self.known.get(tag), peers.get(tag)
-            if known and known.edition == edition:
-                is_news = known.doubt != VOUCHES
-            else:
-                is_news = peer.heard_s < quiet_s if peer else known is not None and known.edition < edition - 1
-            if is_news:
-                offset, _, radius = self._ring(tag, known, ranges_m.get(tag, 0.0), edition, own)
-                if abs(offset) + radius < 0.9 * RANGE_CELLS or not offset:
-                    found.append((abs(offset) + radius, word(tag, doubt_of(radius), own + offset)))
-        return b"".join(report for _, report in sorted(found)[:most])
+    def hear_report(self, report: bytes) -> None:
+        """It counts only for a stake that has given no place itself."""
+        head, x, y = WORD.unpack(report)
+        if (known := self._entry(head >> 8)) and known.heard_s == -math.inf:
+            known.place, known.radius = complex(x, y) / UNITS, (head & 0xFF) / UNITS
 
-    def around(self, edition: int, own: complex, own_radius: float, day: int) -> np.ndarray:
-        """The rows that `drawing` takes. `own_radius` is 0 if this stake vouches."""
+    def _entry(self, tag: int) -> Known | None:
+        if tag not in self.known and tag != self.tag:
+            self.overflowed |= len(self.known) >= MOST_KNOWN
+            if not self.overflowed:
+                self.known[tag] = Known()
+        return self.known.get(tag)
+
+    def report(self, since_s: float, own: complex) -> bytes:
+        """Of one that it has heard with a place, but not since then. They take turns."""
+        silent = [
+            standing(tag, doubt_of(known.radius), known.place)
+            for tag, known in self.known.items()
+            if -math.inf < known.heard_s < since_s and known.place and abs(offset(known.place, own)) < RANGE_CELLS
+        ]
+        self._reports += 1
+        return silent[self._reports % len(silent)] if silent else b""
+
+    def around(self, now_s: float, since_s: float, own: complex, own_radius: float) -> np.ndarray:
+        """The rows that `drawing` takes. Words count from `since_s` on, and `own_radius` is 0 if this stake vouches."""
         ranges_m = (unheard := self._unheard()) | self.ranges_m
-        rows: list[tuple[float, complex, float, float, int]] = []
-        for tag in self.known.keys() | ranges_m.keys() | self._reported.keys():
-            known, rank = self.last_known(tag, own, own_radius) if tag in unheard else self.known.get(tag), 0
-            if known and known.edition == edition and known.doubt != NO_PLACE:
-                rank = rank_of(tag, day)
-            if rank and known and known.doubt == VOUCHES:
-                offset, inner, outer = self.offset(known.place or 0j, own), 0.0, 0.0
-            elif tag == self.tag:
-                continue
-            elif not rank and tag in self._reported and not (known and known.place) and not ranges_m.get(tag):
-                offset, inner, outer = self.offset(self._reported[tag][0], own), 0.0, self._reported[tag][1]
+        rows: list[tuple[float, complex, float, float, float]] = []
+        for tag in self.known.keys() | ranges_m.keys():
+            known = self.last_known(tag, own, own_radius) if tag in unheard else self.known.get(tag)
+            age_s = now_s - known.heard_s if known and known.heard_s > since_s else math.inf
+            if known and known.doubt == VOUCHES and age_s < math.inf:
+                apart, inner, outer = offset(known.place or 0j, own), 0.0, 0.0
             else:
-                offset, inner, outer = self._ring(tag, known, ranges_m.get(tag, 0.0), edition, own)
-            if abs(offset) > 1.2 * RANGE_CELLS + outer and rank:  # one of the two is not where it thinks it is
-                offset, inner, outer, rank = 0j, 0.0, RANGE_CELLS, 0
-            rows.append((abs(offset), offset, inner, outer, rank))
+                apart, inner, outer = self._ring(tag, known, ranges_m.get(tag, 0.0), age_s < math.inf, own)
+            if abs(apart) > 1.2 * self._earshot + outer and age_s < math.inf:  # one of the two is not where it thinks
+                apart, inner, outer = 0j, 0.0, RANGE_CELLS
+            rows.append((abs(apart), apart, inner, outer, age_s))
         rows.sort(key=lambda row: row[0])
-        own_row = 0.0, 0.0, 0.0, own_radius, rank_of(self.tag, day)
-        return np.array([own_row, *((at.real, at.imag, inner, outer, rank) for _, at, inner, outer, rank in rows)])
+        return np.array([(0.0, 0.0, 0.0, own_radius, 0.0), *((at.real, at.imag, *rest) for _, at, *rest in rows)])
 
-    def has_vouched(self, tag: int, edition: int) -> bool:
-        """Whether that stake's word has been heard in this very edition."""
-        return (known := self.known.get(tag)) is not None and (known.edition, known.doubt) == (edition, VOUCHES)
-
-    def has_voucher(self, edition: int) -> bool:
-        """Whether some neighbour has given its word for this edition or the one before."""
-        return any(known.vouched >= edition - 1 for known in self.known.values())
-
-    def silent_side(self, edition: int, own: complex | None, now_s: float) -> complex | None:
-        """Where the nearest of them vouched, if more peers have fallen silent than lost frames can explain."""
-        since_s, places = now_s - _SILENT_ROUNDS * self._model.round_s, []
-        for address, peer in self._neighbours.peers.items():
-            known = self.known.get(address & TAG) if peer.heard_s < since_s else None
-            if known and known.vouched_at is not None and known.edition == known.vouched == edition - 1:
-                places.append(known.vouched_at)
-        if own is None or len(places) < _FEWEST_SILENT:
-            return None
-        return min(places, key=lambda place: abs(self.offset(place, own)))
-
-    def anywhere_near(self, edition: int) -> complex | None:
-        """The place of some neighbour, for a stake that has none."""
-        heard = (known for known in self.known.values() if known.edition == edition and known.doubt != NO_PLACE)
-        return next((known.place for known in heard), None)
-
-    @staticmethod
-    def offset(place: complex, own: complex) -> complex:
-        apart, wrap = place - own, _WRAP // UNITS
-        return complex((apart.real + wrap / 2) % wrap - wrap / 2, (apart.imag + wrap / 2) % wrap - wrap / 2)
+    def anywhere_near(self, last: complex | None) -> complex | None:
+        """The place of the neighbour that was last heard with one, for a stake that has none but perhaps a `last`."""
+        placed = (known for known in self.known.values() if known.doubt != NO_PLACE)
+        if not (known := max(placed, key=lambda known: known.heard_s, default=None)):
+            return last
+        near = last or Grid(self._model).place(self._model.centre.real, self._model.centre.imag)
+        apart = offset(known.place or 0j, near)
+        return last if last and abs(apart) < 2 * RANGE_CELLS else near + apart
 
     def _ring(
-        self, tag: int, known: Known | None, flat_m: float, edition: int, own: complex
+        self, tag: int, known: Known | None, flat_m: float, is_heard: bool, own: complex
     ) -> tuple[complex, float, float]:
         """Its centre from this stake, and its two radii. A stake that says it is lost may have been moved."""
-        is_only_silent = known and known.edition < edition and tag not in self.unranged
-        if known and known.place is not None and (is_only_silent or known.doubt != NO_PLACE):
-            return self.offset(known.place, own), 0.0, known.radius
+        if known and known.place is not None and (known.doubt != NO_PLACE or not (is_heard or tag in self.unranged)):
+            return offset(known.place, own), 0.0, known.radius
         if not flat_m:
             return 0j, 0.0, RANGE_CELLS
         return 0j, max(_SLANT * (flat_m - _BLOCKED_M) - PAD_M, 0.0) / self._cell_m, (flat_m + PAD_M) / self._cell_m

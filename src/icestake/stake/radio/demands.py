@@ -19,7 +19,7 @@ class Action(IntEnum):
     LISTEN = 1  # with the radio on throughout, even on a battery
     SEND = 2
     RANGE = 3
-    THINK = 4  # to work on the belief
+    THINK = 3  # to work on the belief
 
 
 class Priority(IntEnum):
@@ -28,16 +28,15 @@ class Priority(IntEnum):
     RECANT = 0  # the stake's word that it is no longer usable, which may take any byte
     APPOINTMENT = 1  # exchanges with neighbours that will answer only then
     SURVEY = 2  # its frames, its other exchanges, and its answers to ranging
-    CRACK = 3  # the first news of one, near a handheld
-    RESCUE = 4  # readings are at risk
-    ALARM = 5  # for the office
-    ALERT = 6  # for handhelds, and the pulses of their lease
-    BACKLOG = 7  # frames collide, and the survey's news has waited long
-    WORD = 8  # for the map, and its tiles with new hazards
-    SETTLING = 9  # the mesh steps in every round, and has a use for all that the bucket can keep
-    REPORT = 10  # for the office
-    TILE = 11  # the rest of the map
-    BULK = 12  # readings for the office
+    RESCUE = 3  # readings are at risk
+    ALARM = 4  # for the office
+    ALERT = 5  # bookings, and calls to check links
+    BACKLOG = 6  # frames collide, and the survey's news has waited long
+    WORD = 7  # of a booking's sweep, or of open links
+    SETTLING = 8  # the mesh steps in every round, and has a use for all that the bucket can keep
+    REPORT = 9  # for the office
+    PLACE = 10  # for its neighbours' maps
+    BULK = 11  # readings for the office
 
 
 class Demand(NamedTuple):

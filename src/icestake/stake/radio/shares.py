@@ -33,12 +33,11 @@ PAYERS = {  # nothing is spent at the other priorities, whose demands only hold 
     Priority.RECANT: Service.SURVEY,
     Priority.APPOINTMENT: Service.SURVEY,
     Priority.SURVEY: Service.SURVEY,
-    Priority.CRACK: Service.MAP,
     Priority.ALARM: Service.UPLINK,
     Priority.ALERT: Service.MAP,
     Priority.WORD: Service.MAP,
     Priority.REPORT: Service.UPLINK,
-    Priority.TILE: Service.MAP,
+    Priority.PLACE: Service.MAP,
     Priority.BULK: Service.UPLINK,
 }
 _NOBODY = len(Service)

@@ -31,7 +31,6 @@ PULSE_EARLY_ROUNDS, PULSE_LATE_ROUNDS = 5, 3  # on a pulse it takes one so much 
 WATCH_SHARE = 0.1  # ... unless that would take more of its budget than this
 WATCH_LINKS = 3  # in that time, if it wakes anyway: all on one pulse. See journal/crevasses/close-on-the-first-doubt.md
 LEASED_SHARE = 0.12  # near a handheld it has one in every round, for at most this much of its budget
-UNWATCHED_ROUNDS = 20  # a result that is so much overdue leaves no word to give a handheld
 LEASED_CHOICE = 3  # of links for that, or the one with the first appointment in the round would always win
 UNCHECKED_M = 2.0  # it checks a link that the other end keeps once the ice could have moved this far: ranging may fail
 CARRY_ROUNDS = 10  # ranges are carried forward this often
@@ -215,11 +214,6 @@ class Ranger:
         if self.is_pulsing:
             return self._result_s + self._watch_s - PULSE_EARLY_ROUNDS * self._model.round_s
         return self._result_s + self._watch_s / self._watch_links
-
-    def is_unwatched(self, now_s: float, since_s: float) -> bool:
-        """Whether it has long had no result since then, so that it could have been moved unseen."""
-        overdue_s = self._watch_s / self._watch_links + UNWATCHED_ROUNDS * self._model.round_s
-        return now_s > max(self._result_s, since_s) + overdue_s
 
     def wake_s(self, now_s: float) -> float:
         """When it cannot wait for a beat or a pulse: the watch has failed so far, or a link is in doubt."""

@@ -90,7 +90,7 @@ class Speaker:
     def speak(self, now_s: float, unheard: bool) -> list[bytes]:
         """An `unheard` stake sends nothing but its readings and a rare heartbeat. Nor does one that is refilling."""
         framer, outbox, ledger, timetable = self._framer, self._outbox, self._ledger, self._timetable
-        outbox.is_shared = self._budget.is_demanded(Priority.TILE)
+        outbox.is_shared = self._budget.is_demanded(Priority.WORD)
         items, pressing = ([], False) if unheard or ledger.load.saving or ledger.load.keeps_quiet else outbox.waiting()
         if outbox.is_linking:
             items = outbox.within(items, self._budget.available - LINKING_BYTES)

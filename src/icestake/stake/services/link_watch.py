@@ -36,7 +36,7 @@ class LinkWatch:
         self._neighbours, self._ranger, self._vigil, self._detector = neighbours, ranger, vigil, detector
         self._mapper, self._clock, self._planner, self._alarms, self._model = mapper, clock, planner, alarms, model
         self._unranged = UnrangedLinks(neighbours, alarms, model, detector.sought)
-        ranger.quiet, detector.has_pulsed = detector.quiet, mapper.lease.silence.has_heard
+        ranger.quiet, detector.has_pulsed = detector.quiet, mapper.vicinity.has_heard
         if planner.is_on_battery and model.sheet.radio.collisions:
             detector.is_unranged = self._unranged.is_suspect
 
@@ -45,23 +45,21 @@ class LinkWatch:
         """Never for a field log, whose rows come once and must become readings."""
         return not (self._clock.is_proven or self._model.replayed)
 
-    def hear(self, now_s: float, messages: list[Message], all_heard: list[Message]) -> None:
-        """`all_heard` also has the messages whose time does not agree."""
-        lease, ranger = self._mapper.lease, self._ranger
+    def hear(self, now_s: float, messages: list[Message]) -> None:
+        mapper, ranger = self._mapper, self._ranger
         has_errand = self._detector.look(now_s, messages)
-        lease.hear_messages(now_s, all_heard)
-        if lease.is_check_asked:
-            lease.is_check_asked, has_errand = False, True
+        mapper.read(now_s)
+        if mapper.is_check_asked:
+            mapper.is_check_asked, has_errand = False, True
             ranger.stir(now_s, is_own_doubt=False)
-        if lease.is_held(now_s):
-            lease.is_unranged = ranger.is_unwatched(now_s, lease.began_s)
-        if ranger.follow_lease(lease.wants_ranges(now_s)) or has_errand:
+        is_jammed = self._neighbours.listens and self._model.sheet.radio.collisions
+        if ranger.follow_lease(mapper.is_on_duty and not is_jammed) or has_errand:
             self._planner.rouse(Effort.ERRAND)
 
     def choose(self, now_s: float, has_gps: bool) -> list[int]:
         """The addresses to range in this wake."""
-        if self._mapper.lease.is_held(now_s):
-            self._ranger.probe_too(self._mapper.to_range(now_s), now_s)
+        if self._mapper.is_on_duty:
+            self._ranger.probe_too(self._mapper.spot_checks.to_range(), now_s)
         is_ready = timetable.is_ready if (timetable := self._planner.timetable) else None
         chosen = self._ranger.choose(now_s, has_gps, self._clock.may_date, is_ready)
         return self._vigil.choose(now_s, is_ready) if self._keeps_vigil else chosen
@@ -91,7 +89,8 @@ class LinkWatch:
         was_in_doubt = locator.displacement.is_in_doubt
         locator.displacement.take(now_s, ranger.results)
         asked, read = ranger.exchanges
-        if mapper.lease.is_held(now_s):
+        mapper.note_watch(now_s, bool(ranger.results), locator.displacement.is_in_doubt)
+        if mapper.is_on_duty:
             if locator.displacement.is_in_doubt and not was_in_doubt:  # a team cannot wait for a second result
                 ranger.stir(now_s)
             unbarred = [each for each in ranger.results if (each[0].address, "cut") not in self._alarms.standing]
@@ -101,7 +100,7 @@ class LinkWatch:
         ranger.probe([*unranged.to_probe, *silent], now_s)
         if unranged.doubts_own_links:
             ranger.stir(now_s, is_own_doubt=False)
-        mapper.lease.asks_check |= unranged.doubts_neighbours_links
+        mapper.herald.asks_check |= unranged.doubts_neighbours_links
         for peer, _ in ranger.results if ranger.is_pulsing or self._planner.is_on_battery else ():
             self._detector.note_answer(peer.address, now_s)
         lag = locator.belief.errors.lag
