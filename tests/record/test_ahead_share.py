@@ -68,7 +68,25 @@ def test_only_what_the_field_tools_show_as_clear_counts_for_or_against_a_handhel
     drive.see_central(100.0, shapely.box(500, -5, 2000, 5))
     shown = {0.0: shapely.box(-50, -5, 200, 5), 60.0: shapely.box(600, -5, 900, 5)}
     figures = drive.figures({"t_s": t_s, "clear": each.wkb} for t_s, each in shown.items())
-    assert figures == pytest.approx({"share": (1 / 4 + 3 / 4) / 2, "driven_share": 400 / 800}, abs=0.01)
+    assert (figures["share"], figures["driven_share"]) == pytest.approx(((1 / 4 + 3 / 4) / 2, 400 / 800), abs=0.01)
+
+
+@pytest.mark.parametrize(
+    ("holes", "stops"),
+    [
+        ([(400, -30, 440, 30)], 0),
+        ([(400, -99, 440, 99)], 1),
+        ([(400, -99, 420, 0), (420, 0, 440, 99)], 1),
+        ([(200, -4, 700, 4), (210, 0, 230, 99), (650, -99, 670, 0)], 1),
+    ],
+    ids=["round a hole", "a wall", "a corner", "a dead end"],
+)
+def test_a_team_stops_only_where_no_clear_way_leads_on(holes, stops):
+    drive, ground = Drive(Trip([(0, 0), (1000, 0)], 0.0, 10.0), 1.0), shapely.box(-50, -90, 1050, 90)
+    drive.see_central(0.0, ground)
+    shown = ground - shapely.union_all([shapely.box(*each) for each in holes])
+    figures = drive.figures({"t_s": t_s, "clear": shown.wkb} for t_s in range(0, 100, 15))
+    assert (figures["stops"], figures["central_stops"]) == (stops, 0)
 
 
 def test_rows_of_release_0_10_have_no_place(tmp_path):

@@ -66,6 +66,18 @@ def test_only_the_rounds_that_no_news_could_reach_are_left_out(tmp_path, options
     assert judged["stake_rounds"] == ROUNDS - left_out
 
 
+@pytest.mark.parametrize(("unusable", "unsafe"), [(range(5, 25), 20 - NEWS - 1), (range(5, 5 + NEWS + 1), 0)])
+def test_every_row_of_a_round_is_judged_by_both_its_ends(tmp_path, unusable, unsafe):
+    """The last row of each round shows another stake."""
+    run = record(tmp_path, {"one": [0]}, unusable=unusable)
+    row = {"handheld": "one", "clear": shapely.Point(place(39)).buffer(5).wkb, "hazards": b"", "bytes": 0}
+    rows = [row | {"t_s": 60.0 * number + part_s} for number in range(ROUNDS) for part_s in (7.5, 22.5)]
+    with parquet.writing(run / handhelds.TABLE / "between.parquet", handhelds.SCHEMA) as writer:
+        writer.write_table(pa.Table.from_pylist(rows, handhelds.SCHEMA))
+    judged = check_runs(run, central=False).handhelds
+    assert (judged["unsafe"], judged["stake_rounds"] + judged["awaiting_news"]) == (unsafe, 2 * ROUNDS)
+
+
 def test_news_may_take_fifteen_rounds_at_most():
     xy = np.column_stack([80.0 * np.arange(1, 41), np.zeros(40)])
     assert news_rounds(xy, (0.0, 0.0), 90.0).tolist() == [min(2 + hops // 2, 15) for hops in range(1, 41)]

@@ -134,6 +134,8 @@ def describe_saved(saved: "HandheldMap", ground: "Ground") -> None:
     for kind, what in (("hazard", "Recorded hazards"), ("crevasse", "Opening links"), ("vanished", "Vanished stakes")):
         if barred := shapely.union_all([hazard.area for hazard in ground.of_kind(kind)]):
             click.echo(f"{what} bar {max(barred.area / ground.map_scale**2 / 1e4, 0.1):,.1f} hectares.")
+    for remark in (*saved.remarks, *[f"It last said: {saved.outlook}."] * bool(saved.outlook)):
+        click.echo(remark)
 
 
 def printable(name: str) -> str:

@@ -11,6 +11,7 @@ from pydantic import AwareDatetime, BaseModel, BeforeValidator, ConfigDict, Fiel
 from icestake.errors import UserError
 from icestake.field.gis.formats import replacing
 from icestake.field.ground import KINDS, Ground, Hazard
+from icestake.field.ruled_out import LASTS_S, read_stakes, reopened
 from icestake.field.survey import Survey
 from icestake.record.handhelds import shape_of
 from icestake.stake.hazard_map.grid import Chart
@@ -18,9 +19,9 @@ from icestake.stake.ports import DAY_S, DataSheet
 from icestake.times import time_text, when_text
 from icestake.world.document import read_bytes
 
-CAUTION = (
-    "Stakes tell a handheld only of crevasses that open fast. It has slower ones only from the office's last bars."
-)
+CAUTION = "Stakes cannot tell a handheld of a slow crevasse under 0.5 m. It has those only from the office's last file."
+UNPROVEN = "These stakes rest on GPS receivers that no mark has proven, so all their places may be off together."
+_STEP_S = 15.0  # each cell's word runs out at its own time, which is rounded down to this
 _CLOCKS_DIFFER_S = 120.0  # of a handheld and a laptop that are both set by hand
 
 
@@ -71,6 +72,18 @@ class Avoided(_Part):
         return self.model_copy(update={"area": area})
 
 
+class RuledOut(_Part):
+    """The office's clear ground, and its stakes' x, y and the time from which their links had been read."""
+
+    t_s: float
+    area: _Shape
+    stakes: list[tuple[float, float, float]]
+
+    @property
+    def until_s(self) -> float:
+        return max((read_s for _, _, read_s in self.stakes), default=-LASTS_S) + LASTS_S
+
+
 class HandheldMap(_Part):
     """Times are since the start of the survey, and shapes are in its x and y."""
 
@@ -87,6 +100,10 @@ class HandheldMap(_Part):
     outline: _Shape | None
     stamp: Stamp | None = None
     start: AwareDatetime | None = None  # of the survey
+    ruled_out: RuledOut | None = None  # only in the office's file
+    withheld: _Shape | None = None  # clear but for its history, and not ruled out by that file
+    is_unproven: bool = False
+    outlook: str = ""  # what a real handheld last said of its route
 
     def when(self, t_s: float) -> str:
         return when_text(t_s, self.start)
@@ -126,33 +143,63 @@ class HandheldMap(_Part):
         if ground.clear.is_empty:
             return "no ground is clear"
         times_s = sorted(word.until_s for word in self.clear if word.until_s > ground.t_s)
-        until = " and in part until ".join(map(self.when, times_s))
+        first, last = self.when(times_s[0]), self.when(times_s[-1])
+        until = first if first == last else f"{first} and in part until {last}"
         return f"{ground.clear_km2:,.2f} km² of ground clear, until {until}"
+
+    @property
+    def remarks(self) -> list[str]:
+        """What a team should know beside the ground."""
+        hectares = self.withheld.area / self.map_scale**2 / 1e4 if self.withheld else 0.0
+        withheld = (
+            f"Another {max(hectares, 0.1):,.1f} hectares are clear but for their history. "
+            "They are shown only where a recent file from the office rules a gap out."
+        )
+        return [withheld] * bool(hectares) + [UNPROVEN] * self.is_unproven
 
     def carried(self, t_s: float, sheet: DataSheet) -> "HandheldMap":
         """This blank map, with its bars wide enough for that time."""
         hazards = [each.carried(t_s, sheet.terrain.max_speed_m_per_day / DAY_S) for each in self.hazards]
         return self.model_copy(update={"hazards": hazards})
 
-    def with_chart(self, chart: Chart, t_s: float, at: tuple[float, float]) -> "HandheldMap":
+    def with_chart(self, chart: Chart, t_s: float, at: tuple[float, float], sheet: DataSheet) -> "HandheldMap":
         """This blank map, with what a handheld has heard."""
         heard = [
             Avoided(kind="crevasse", name="opening links", area=shape_of(chart, chart.opening)),
             Avoided(kind="vanished", name="reported by its neighbours", area=shape_of(chart, chart.lost)),
         ]
-        times_s = np.unique(chart.until_s[chart.until_s > t_s]).tolist()
-        clear = [Word(until_s=until_s, area=shape_of(chart, chart.until_s == until_s)) for until_s in times_s]
+        until_s, is_withheld = chart.until_s, (chart.hedged_until_s > t_s) & (chart.until_s <= t_s)
+        if office := self.ruled_out:
+            drift_m = sheet.terrain.max_speed_m_per_day / DAY_S * abs(t_s - office.t_s)
+            is_open = is_withheld & reopened(chart, t_s, office.area, np.array(office.stakes), drift_m)
+            until_s, is_withheld = np.where(is_open, chart.hedged_until_s, until_s), is_withheld & ~is_open
+        until_s = _in_steps(until_s, t_s)
+        times_s = np.unique(until_s[until_s > t_s]).tolist()
+        clear = [Word(until_s=each_s, area=shape_of(chart, until_s == each_s)) for each_s in times_s]
         hazards = [each for each in (*heard, *self.hazards) if not each.area.is_empty]
-        return self.model_copy(update={"t_s": t_s, "at": at, "clear": clear, "hazards": hazards})
+        doubts = {"withheld": shape_of(chart, is_withheld) or None, "is_unproven": bool(chart.is_unproven)}
+        return self.model_copy(update={"t_s": t_s, "at": at, "clear": clear, "hazards": hazards} | doubts).on_its_own()
+
+    def on_its_own(self) -> "HandheldMap":
+        """Without the part of the office's file that only a handheld reads."""
+        return self.model_copy(update={"ruled_out": None})
 
     def save(self, path: Path) -> None:
         with replacing(path) as scratch:
             scratch.write_text(self.model_dump_json(indent=1) + "\n", encoding="utf-8")
 
 
+def _in_steps(until_s: np.ndarray, t_s: float) -> np.ndarray:
+    """Those that are still to come are rounded down, from the first of them."""
+    if not (is_live := until_s > t_s).any():
+        return until_s
+    first_s = until_s[is_live].min()
+    return np.where(is_live, first_s + (until_s - first_s) // _STEP_S * _STEP_S, 0.0)
+
+
 def vouched_xy(chart: Chart) -> np.ndarray:
     """The middles of the cells that stakes vouch for. They may be other hosts' stakes."""
-    row, column = np.nonzero(chart.until_s)
+    row, column = np.nonzero(chart.until_s + chart.hedged_until_s)
     return (np.column_stack([column, row]) + 0.5) * chart.cell_m + (chart.corner.real, chart.corner.imag)
 
 
@@ -174,7 +221,7 @@ def blank_map(name: str, ground: Ground) -> HandheldMap:
 
 
 def with_bars(survey: Survey, known: Ground | None = None) -> HandheldMap:
-    """The blank map, the recorded hazards, and all that the record's links bar.
+    """The blank map, the recorded hazards, all that the record's links bar, and where they rule a gap out.
 
     It shows slow gaps days before any one stake can.
     To one host's folder the links to other hosts seem torn, so it gives only the crevasses that it lists.
@@ -190,11 +237,13 @@ def with_bars(survey: Survey, known: Ground | None = None) -> HandheldMap:
         for kind, name, area in (*found, ("crevasse", "possible gaps", nothing if is_partial else ground.broken))
         if not area.is_empty
     ]
-    return blank.model_copy(update={"t_s": ground.t_s, "start": survey.start, "hazards": [*bars, *blank.hazards]})
+    ruled_out = RuledOut(t_s=ground.t_s, area=ground.clear, stakes=read_stakes(moment))
+    news = {"t_s": ground.t_s, "start": survey.start, "hazards": [*bars, *blank.hazards], "ruled_out": ruled_out}
+    return blank.model_copy(update=news)
 
 
 def from_chart(chart: Chart, t_s: float, at: tuple[float, float], survey: Survey) -> HandheldMap:
-    return with_bars(survey).carried(t_s, survey.sheet).with_chart(chart, t_s, at)
+    return with_bars(survey).carried(t_s, survey.sheet).with_chart(chart, t_s, at, survey.sheet)
 
 
 def read_handheld_map(path: Path) -> HandheldMap:

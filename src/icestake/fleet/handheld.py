@@ -1,4 +1,4 @@
-"""A team's handheld on a real radio. It follows its own receiver, and rewrites its map in every round."""
+"""A team's handheld on a real radio. It follows its own receiver, books the team's way, and keeps its map fresh."""
 
 import math
 import select
@@ -23,21 +23,28 @@ from icestake.engines.device.vetting import vet
 from icestake.engines.secret import Signer
 from icestake.errors import UserError
 from icestake.field.gis.formats import check_destination
-from icestake.field.handheld_map import HandheldMap, Stamp, read_handheld_map
+from icestake.field.ground import Ground
+from icestake.field.handheld_map import UNPROVEN, HandheldMap, Stamp, read_handheld_map
 from icestake.field.map.page import write_ground_page
 from icestake.field.survey import time_text
+from icestake.field.team_way import OFF_M, TeamWay
+from icestake.fleet.outlook import advice
 from icestake.fleet.proximity import RouteWatch, has_closed_near, nearby
 from icestake.fleet.saved_bars import KEPT_ROUNDS, SavedBars
 from icestake.fleet.timekeeper import Timekeeper
-from icestake.stake.hazard_map.handheld import SILENT_ROUNDS, Handheld
+from icestake.stake.hazard_map.handheld import MOST_RADIUS_M, RADIUS_M, Handheld, Waiting
 from icestake.stake.ports import Fix, Frame
-from icestake.stake.schedule.visitor import Visitor
-from icestake.world.document import Table, read_document
+from icestake.world.document import Table, read_bytes, read_document
 from icestake.world.run_folder import refuse_own_file
 
 FIX_EVERY_S = 1.0  # a snowmobile covers the 50 m of a warning in about five seconds
 NO_FIX_S = 30.0
-PAGE_EVERY_S = 30.0  # an open page reloads itself in every round, but no more often than this
+WAKES = 4  # in a round, since the words for the nearest ground last under two
+PAGE_EVERY_S = 10.0  # an open page reloads itself after every wake, but no more often than this
+HELD_ROUNDS = 4  # what has waited so long in a port is of no use
+UNANSWERED_ROUNDS = 6
+CAMP_S, CAMP_M = 7200.0, 100.0  # a handheld that moves so little in that time is draining stakes for nothing
+AREA_CHANGE = 0.25  # of the clear ground, that is worth another line
 _NO_FIX = "no GPS fix, so no hazard can be warned of"
 
 
@@ -46,6 +53,8 @@ class MapTable(Table):
     file: str = Field(default="map.json", min_length=1)
     page: str = Field(default="map.html", min_length=1)
     route: str = Field(default="route.gpx", min_length=1)
+    speed_kmh: float = Field(default=30.0, gt=0, le=200)  # at which the route is booked
+    radius_m: float = Field(default=RADIUS_M, gt=0, le=MOST_RADIUS_M)  # that is booked while there is no route
 
 
 class HandheldFile(StakeFile):
@@ -67,7 +76,10 @@ class HandheldFile(StakeFile):
 def run(path: Path, say: Callable[[str], None]) -> None:
     """Never returns."""
     file = read_document(path, HandheldFile)
-    config, paths = config_of(file, path), {key: path.parent / name for key, name in file.map.model_dump().items()}
+    config, paths = (
+        config_of(file, path),
+        {key: path.parent / getattr(file.map, key) for key in ("ground", "file", "page", "route")},
+    )
     blank, devices = _read_ground(paths["ground"], config.told.box), config.devices
     for key, suffixes in (("file", [".json"]), ("page", [".html", ".htm"])):
         check_destination(paths[key], suffixes)
@@ -83,7 +95,7 @@ def run(path: Path, say: Callable[[str], None]) -> None:
         receiver = Receiver(gps_port, config._replace(told=replace(config.told, sheet=sheet)), clock)
         while True:
             radio = Radio(radio_port, updates.config.told, clock, signer)
-            Console(updates, clock, radio, receiver, blank, paths, say).live()
+            Console(updates, clock, radio, receiver, blank, paths, say, file.map).live()
 
 
 def _read_ground(path: Path, box: tuple[float, float, float, float]) -> HandheldMap:
@@ -104,32 +116,41 @@ class Console:
         blank: HandheldMap,
         paths: dict[str, Path],
         say: Callable[[str], None],
+        table: MapTable,
     ) -> None:
         self._updates, config = updates, updates.config
         self._told, self._clock, self._radio, self._receiver = config.told, clock, radio, receiver
-        self._blank, self._paths, self._say = blank, paths, say
+        self._blank, self._paths, self._say, self._table = blank, paths, say, table
+        self._loaded = b""  # the office's file, as it was last read
+        self._booked: TeamWay | None = None
+        self._unsent: list[tuple[float, bytes]] = []  # each with its time by the timer
+        self._heard: list[Frame] = []  # since the last wake, by the timer
+        self._advice: object = None
+        self._told_km2, self._answered_s = -1.0, clock.timer_s()
         self._route = RouteWatch(paths["route"], config.crs, config.told.box)
         self._handheld: Handheld | None = None
         self._said: dict[str, str] = {}  # by topic
         last = self._last_map()
         self._bars, self._at = SavedBars(last, self._told.sheet), last.at
-        self._sure_rounds = 0  # since it took up those bars
-        self._was_sure = True
+        self._sure_s = 0.0  # since it took up those bars
+        self._stood = self._at, clock.timer_s()  # where it has been since when
         self._fix: Fix | None = None
         self._ground, self._woke_s, self._polled_s = blank.ground(), -math.inf, clock.timer_s()
-        self._timing, self._time = Visitor(self._told), Timekeeper(config, receiver.freshness.most_lag_s)
+        self._time = Timekeeper(config, receiver.freshness.most_lag_s)
 
     def live(self) -> None:
         """Until the fleet's settings change."""
         clock, round_s = self._clock, self._told.round_s
         while not self._updates.apply():
-            due_s = clock.timer_s() + round_s * (1 if self._handheld else 1 / 6)
+            due_s = clock.timer_s() + round_s / WAKES
             self._wake()
-            if self._timing.window_s and self._handheld:
-                due_s = clock.timer_s() + self._timing.send_s(clock.now_s() + round_s / 2) - clock.now_s()
-            self._poll(0.0)  # even if the wake has taken the whole round
+            self._poll(0.0)  # even if the wake has taken all that time
             while (left_s := due_s - clock.timer_s()) > 0:
-                self._poll(left_s)
+                self._poll(max(min([left_s, *(at_s - clock.timer_s() for at_s, _ in self._unsent)]), 0.0))
+
+    def _send_due(self) -> None:
+        while self._unsent and self._unsent[0][0] <= self._clock.timer_s():
+            self._radio.send(self._unsent.pop(0)[1])
 
     def _last_map(self) -> HandheldMap:
         try:
@@ -143,17 +164,20 @@ class Console:
         clock, readers = self._clock, {self._radio.port: self._radio.read, self._receiver.port: self._receiver.read}
         if self._radio.port.connect():
             self._radio.greet()
-            if self._handheld:
-                self._handheld.join_again()
         self._receiver.port.connect()
         round_s, wait_s = self._told.round_s, min(most_s / clock.speedup, RETRY_S)
-        due_s = min(clock.timer_s() + round_s, self._polled_s + SILENT_ROUNDS * round_s) + wait_s * clock.speedup
+        began_s = clock.timer_s()
+        due_s = min(began_s + round_s, self._polled_s + HELD_ROUNDS * round_s) + wait_s * clock.speedup
         for port in select.select([port for port in readers if port.is_open], [], [], wait_s)[0]:
             if clock.timer_s() > due_s:
                 port.close()  # the computer was suspended or held up, so what waits would pass for news
             else:
                 readers[port]()
+        unread_s = began_s - self._polled_s + max(clock.timer_s() - began_s - wait_s * clock.speedup, 0.0)
+        frames = self._radio.take_frames(began_s - STALE_ROUNDS * round_s)
+        self._heard += [each._replace(t_s=each.t_s - unread_s) for each in frames]  # each may have waited so long
         self._polled_s = clock.timer_s()
+        self._send_due()
         x0, y0, x1, y1 = self._told.box
         if fixes := [fix for fix in self._receiver.take_fixes() if x0 <= fix.x <= x1 and y0 <= fix.y <= y1]:
             self._fix, self._at = fixes[-1], (fixes[-1].x, fixes[-1].y)
@@ -162,7 +186,7 @@ class Console:
             why = self._receiver.port.problem or self._receiver.problem or "it has fallen silent"
             self._warn("place", _NO_FIX, f": {why}")
             if self._is_lost and not self._ground.vouched.is_empty:
-                self._show(self._draw(self._woke_s, is_sure=False))
+                self._show(self._draw(self._woke_s, is_sure=False), is_sure=False)
 
     @property
     def _fix_age_s(self) -> float:
@@ -175,24 +199,26 @@ class Console:
     def _wake(self) -> None:
         radio, clock_s, timer_s = self._radio, self._clock.now_s(), self._clock.timer_s()
         radio.greet()
-        heard = self._updates.sift(radio.take_frames(timer_s - STALE_ROUNDS * self._told.round_s))
+        heard, self._heard = self._updates.sift(self._heard), []
         for payload in self._updates.speak(lambda size: size <= radio.meter.left_bytes(timer_s) / 2):
             radio.send(payload)
-        if self._handheld and clock_s + self._time.lead_s < self._woke_s:
+        if self._handheld and clock_s < self._woke_s:
             self._start_again()
-        self._timing.hear([each._replace(t_s=each.t_s + clock_s - timer_s) for each in heard])
-        heard = self._time.sift(clock_s, heard)
-        now_s = clock_s + self._time.lead_s
+        self._time.hear(heard := [each._replace(t_s=each.t_s + clock_s - timer_s) for each in heard])
         is_sure = self._knows_the_time(clock_s, timer_s) and not self._is_lost
-        if now_s >= 0 and self._fix:
-            self._listen(now_s, [each._replace(t_s=each.t_s + now_s - timer_s) for each in heard], is_sure)
+        self._route.read()
+        if self._route.way and self._fix:
+            self._route.way.follow(*self._at)
+        if clock_s >= 0 and self._fix:
+            self._listen(clock_s, timer_s, heard, is_sure)
         self._load_ground()
-        self._show(self._draw(max(now_s, 0.0), is_sure))
+        self._show(self._draw(max(clock_s, 0.0), is_sure), is_sure)
 
     def _load_ground(self) -> None:
-        """The office may have sent newer bars. If the file cannot be read, the last ones stand."""
+        """The office may have sent a newer file. If that cannot be read, the last one stands."""
         try:
-            self._blank = _read_ground(self._paths["ground"], self._told.box)
+            if (content := read_bytes(self._paths["ground"])) != self._loaded:
+                self._blank, self._loaded = _read_ground(self._paths["ground"], self._told.box), content
             self._warn("ground", "")
         except UserError as error:
             self._warn("ground", "the office's bars may be out of date", f": {error}")
@@ -201,7 +227,7 @@ class Console:
         """To a clock that was set back, old news seems fresh. So only the hazards are kept."""
         self._bars = SavedBars(self._draw(self._woke_s, is_sure=False), self._told.sheet)
         self._time = Timekeeper(self._updates.config, self._receiver.freshness.most_lag_s)
-        self._handheld, self._sure_rounds = None, 0
+        self._handheld, self._booked, self._sure_s = None, None, 0.0
 
     def _knows_the_time(self, clock_s: float, timer_s: float) -> bool:
         if clock_s < 0:
@@ -213,50 +239,87 @@ class Console:
         self._warn("time", problem and f"{problem}, so no ground is shown as clear", f": {detail}")
         return not problem
 
-    def _listen(self, now_s: float, heard: list[Frame], is_sure: bool) -> None:
-        if not self._handheld:
-            self._handheld = Handheld(self._told, *self._at, now_s)
-        elif (is_sure and not self._was_sure) or now_s - self._woke_s > STALE_ROUNDS * self._told.round_s:
-            self._handheld.join_again()  # it may have dropped news
-        self._handheld.move_to(*self._at)
-        for payload in self._handheld.wake(now_s, heard):
-            self._radio.send(payload)
-        unheard = "no stake answers this radio, so its clear ground lapses" * self._handheld.is_unheard
-        self._warn("answer", unheard, ": check its transmitter")
-        self._woke_s, self._was_sure = now_s, is_sure
-        self._sure_rounds += is_sure
+    def _listen(self, now_s: float, timer_s: float, heard: list[Frame], is_sure: bool) -> None:
+        if not (handheld := self._handheld):
+            handheld = self._handheld = Handheld(self._told, *self._at, now_s)
+            handheld.book_disc(self._table.radius_m)
+        handheld.move_to(*self._at)
+        self._book(handheld)
+        send_s = timer_s + handheld.send_s(now_s) - now_s
+        self._unsent += [(send_s, payload) for payload in handheld.wake(now_s, heard)]
+        self._send_due()
+        self._sure_s += is_sure * min(now_s - self._woke_s, self._told.round_s)
+        self._woke_s = now_s
+        if handheld.outlook().waiting is not Waiting.NO_ANSWER:
+            self._answered_s = timer_s
+        is_unheard = timer_s > self._answered_s + UNANSWERED_ROUNDS * self._told.round_s
+        self._warn(
+            "answer", "no stake answers this radio" * is_unheard, ": check its transmitter and this computer's date"
+        )
+        if math.dist(self._at, self._stood[0]) > CAMP_M:
+            self._stood = self._at, timer_s
+        is_camped = timer_s > self._stood[1] + CAMP_S and self._told.sheet.power is not None
+        self._warn("camp", "its bookings drain the stakes round it" * is_camped, ": switch it off in camp")
+
+    def _book(self, handheld: Handheld) -> None:
+        """A new route takes the place of the last, so a detour is booked like any other."""
+        way = self._route.way
+        if way is not self._booked and way and way.off_m <= OFF_M:
+            speed_m_per_s = self._table.speed_kmh / 3.6 * self._blank.map_scale
+            try:
+                handheld.book_route(list(way.ahead.coords), speed_m_per_s)
+            except UserError as error:
+                self._print(f"WARNING: the route is not booked: {error}")
+            self._booked = way
+        elif way is not self._booked and self._booked:
+            handheld.book_disc(self._table.radius_m)
+            self._booked = None
 
     def _draw(self, now_s: float, is_sure: bool) -> HandheldMap:
-        speedup = self._clock.speedup
-        age_s = self._clock.now_s() + self._time.lead_s - now_s
+        speedup, sheet = self._clock.speedup, self._told.sheet
+        age_s = self._clock.now_s() - now_s
         stamp = Stamp(unix_s=time.time() - age_s / speedup, speedup=speedup, every_s=self._told.round_s / speedup)
-        live = self._blank.carried(now_s, self._told.sheet)
-        live = live.model_copy(update={"t_s": now_s, "at": self._at, "stamp": stamp})
-        if self._handheld:
-            live = live.with_chart(self._handheld.chart(), now_s, self._at)
+        live = self._blank.carried(now_s, sheet).model_copy(update={"t_s": now_s, "at": self._at, "stamp": stamp})
+        live = live.with_chart(self._handheld.chart(), now_s, self._at, sheet) if self._handheld else live.on_its_own()
         if not is_sure:
             live = live.model_copy(update={"clear": []})
-        elif self._sure_rounds > KEPT_ROUNDS:
+        elif self._sure_s > KEPT_ROUNDS * self._told.round_s:
             self._bars.give_way(live)
         return self._bars.added_to(live)
 
-    def _show(self, saved: HandheldMap) -> None:
+    def _show(self, saved: HandheldMap, is_sure: bool) -> None:
         """The files come first, since a terminal can stall."""
         before, ground = self._ground, saved.ground()
         self._ground, summary = ground, saved.summary(ground)
+        key, outlook = self._advise(saved, ground, is_sure)
+        saved = saved.model_copy(update={"outlook": outlook})
         try:
             saved.save(self._paths["file"])
-            page = self._paths["page"]
+            page, title = self._paths["page"], ". ".join(filter(None, (outlook, summary)))
             write_ground_page(
-                page, ground, saved.survey, summary, saved.at, saved.clear, PAGE_EVERY_S, saved.stamp, saved.start
+                page, ground, saved.survey, title, saved.at, saved.clear, PAGE_EVERY_S, saved.stamp, saved.start
             )
             self._warn("files", "")
         except UserError as error:
             self._warn("files", "the saved map is out of date", f": {error}")
-        self._tell("map", summary)
+        if abs(ground.clear_km2 - self._told_km2) > AREA_CHANGE * self._told_km2:
+            self._told_km2 = ground.clear_km2
+            self._print(summary)
+        if key != self._advice and outlook:
+            self._print(outlook)
+        self._advice = key
+        withheld = "some ground is clear but for its history, and is not shown" * bool(saved.withheld)
+        self._warn("history", withheld, ": load a newer ground.json from the office")
+        self._warn("unproven", UNPROVEN.removesuffix(".").replace("These", "these", 1) * saved.is_unproven)
         self._warn("route", *self._route.problem(ground), is_new=self._route.is_newly_cut)
         if not self._is_lost and has_closed_near(before, ground, *self._at):
             self._warn("place", *nearby(ground, *self._at), is_new=True)
+
+    def _advise(self, saved: HandheldMap, ground: Ground, is_sure: bool) -> tuple[object, str]:
+        if not self._route.way:
+            return None, ""
+        outlook = self._handheld.outlook() if self._handheld and is_sure else None
+        return advice(self._route.way, saved, ground, outlook)
 
     def _warn(self, topic: str, problem: str, detail: str = "", is_new: bool = False) -> None:
         """Once when a problem begins or changes, or `is_new` in the same words, and once when it ends."""

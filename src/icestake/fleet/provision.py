@@ -182,13 +182,14 @@ class Fleet:
                 except UserError as error:
                     raise UserError(str(error).replace(str(path), f"the file of stake {name!r}")) from error
 
-    def write_handheld(self, name: str, devices: Devices, subfolder: str = "") -> None:
+    def write_handheld(self, name: str, devices: Devices, subfolder: str = "", speed_kmh: float = 30.0) -> None:
         if not (ground := self.folder / GROUND_FILE).exists():
             blank = blank_map(self.scenario.survey or self.folder.name, self._ground())
             blank.model_copy(update={"start": self.scenario.start}).save(ground)
         (folder := self.folder / subfolder).mkdir(exist_ok=True)
         own: dict[str, Any] = {"id": name, "devices": {**devices, "data": "."}}
         own["map"] = {"ground": os.path.relpath(ground, folder), "file": "map.json", "page": "map.html"}
+        own["map"] |= {"route": "route.gpx", "speed_kmh": speed_kmh}
         _write_device(folder / HANDHELD_FILE, tomli_w.dumps(own | self._shared))
 
     def _ground(self) -> Ground:

@@ -10,15 +10,17 @@ import shapely
 
 from icestake.errors import UserError
 from icestake.field.gis.coordinates import Box
-from icestake.field.gis.vectors import read_layers
 from icestake.field.ground import KINDS, Ground
 from icestake.field.shapes import polygons_of
-from icestake.world.datum import from_degrees
+from icestake.field.team_way import TeamWay
+from icestake.world.document import read_bytes
 
 WARNINGS_M = (10.0, 25.0, 50.0)  # the warning changes at each: 1, 2.5 and 5 s ahead of a snowmobile at 36 km/h
 _SLIVER_M = 0.001  # wider than what rounding leaves between two shapes that share an edge
 _NEW_M = 1.0  # bars creep outwards by far less in a round
+_SOON_M = 250.0  # along a route. Further on, uncertain ground may yet be vouched for
 _PLACES_NAMED = 5
+_UNCERTAIN = "uncertain ground"
 _POINTS = ("east", "north-east", "north", "north-west", "west", "south-west", "south", "south-east")
 
 
@@ -74,31 +76,38 @@ def _barred(ground: Ground, shape: shapely.Geometry) -> Iterator[tuple[str, shap
     for each in touched:
         unknown = unknown.difference((each.area & shape).buffer(_SLIVER_M))
     if unknown:
-        yield "uncertain ground", unknown
+        yield _UNCERTAIN, unknown
 
 
 class RouteWatch:
     """The team's route is a GPX file, which may be written, replaced or removed at any time."""
 
     def __init__(self, path: Path, crs: str, box: Box) -> None:
-        self._path, self._project = path, from_degrees(crs, box).transform
+        self._path, self._crs, self._box = path, crs, box
+        self._content: bytes | None = None
+        self._error = ""
+        self.way: TeamWay | None = None  # a new one for each new file
         self._cut: shapely.Geometry = shapely.Polygon()  # round the parts that were not clear at the last look
         self.is_newly_cut = False  # whether that look found more
+
+    def read(self) -> None:
+        try:
+            content = read_bytes(self._path) if self._path.exists() else None
+            if content != self._content or self._error:
+                self._content, self.way, self._error = content, None, ""
+                self.way = None if content is None else TeamWay.read(self._path, self._crs, self._box)
+        except UserError as error:
+            self._content, self.way, self._error = b"", None, str(error)
 
     def problem(self, ground: Ground) -> tuple[str, str]:
         """The details say where each cut begins, and name the new ones first."""
         known, self._cut, self.is_newly_cut = self._cut, shapely.Polygon(), False
-        if not self._path.exists():
-            return "", ""
-        try:
-            layers = [layer for layer in read_layers(self._path) if layer.name in ("routes", "tracks")]
-        except UserError as error:
-            return "the route is not watched", f": {error}"
-        lines = [part for layer in layers for part in shapely.get_parts(layer.shapes) if part.length]
-        way = shapely.transform(shapely.GeometryCollection(lines), self._project, interleaved=False)
-        if not way or not math.isfinite(way.length):
-            return "the route is not watched", f": {self._path} has no route or track near the survey"
-        if not (found := list(_barred(ground, way))):
+        self.read()
+        if not self.way:
+            return ("the route is not watched", f": {self._error}") if self._error else ("", "")
+        hazards = (each for each in _barred(ground, self.way.ahead) if each[0] != _UNCERTAIN)
+        soon = (each for each in _barred(ground, self.way.part(0, _SOON_M * ground.map_scale)) if each[0] == _UNCERTAIN)
+        if not (self.way.ahead.length and (found := [*hazards, *soon])):
             return "", ""
         parts = [part for _, part in found]
         self._cut = shapely.union_all(shapely.buffer(parts, _SLIVER_M))

@@ -9,6 +9,8 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
+import shapely
 
 from icestake.engines.air.ports import LOOPBACK, RadioPort, SensorPort
 from icestake.engines.air.server import AirServer, Kit, Team
@@ -16,12 +18,14 @@ from icestake.engines.device.config import load_config
 from icestake.engines.device.mark import MarkTable
 from icestake.engines.device.planting import give_word
 from icestake.errors import UserError
+from icestake.field.gis.formats import Layer, write_layers
 from icestake.field.survey import time_text
 from icestake.fleet.folder_names import folder_name
 from icestake.fleet.provision import HANDHELD_FILE, STAKE_FILE, Devices, mark_fleet, new_fleet
 from icestake.world.datum import from_degrees
 from icestake.world.instruments import marks
 from icestake.world.scenario import SCENARIO_FILE, Scenario, load_scenario
+from icestake.world.settings import HandheldTable
 
 AIR_FILE, PLACE_FILE = "air.json", "at.txt"
 MOST_RADIOS = 300  # each takes three open files here, of the usual 1,024, and its stake takes 200 MB
@@ -95,10 +99,19 @@ def _write(scenario: Scenario, out: Path, speedup: float, radios: list[RadioPort
             give_word(load_config(fleet.folder / folder_name(name, scenario) / STAKE_FILE))
         mark_fleet(fleet.folder, _marks(fleet.scenario, start), scenario.name)
         for row, table in enumerate(scenario.handhelds, len(scenario.stakes)):
-            fleet.write_handheld(table.id, devices_of(row), name := folder_name(table.id, scenario))
+            fleet.write_handheld(table.id, devices_of(row), name := folder_name(table.id, scenario), table.speed_kmh)
             (fleet.folder / name / PLACE_FILE).write_text(f"{table.x},{table.y}\n")
+            if table.route:
+                _write_route(fleet.folder / name, table, fleet.scenario)
         state = {"scenario": scenario.essence, "speedup": speedup, "ports": [radio.number for radio in radios]}
         (fleet.folder / AIR_FILE).write_text(json.dumps(state) + "\n")
+
+
+def _write_route(folder: Path, table: HandheldTable, scenario: Scenario) -> None:
+    """The team drives it from its `leave_s` on, whatever its handheld says."""
+    way = shapely.LineString([(table.x, table.y), *table.route])
+    layer = Layer("route", "LineString", np.array([way]), pa.table({"name": [table.id]}))
+    write_layers(folder / "route.gpx", [layer], scenario.crs, scenario.box)
 
 
 def _marks(scenario: Scenario, start: datetime) -> dict[str, MarkTable]:

@@ -6,7 +6,7 @@ from icestake.field.handheld_map import Avoided, HandheldMap, Sighting
 from icestake.field.shapes import polygons_of
 from icestake.stake.ports import DAY_S, DataSheet
 
-KEPT_ROUNDS = 120  # stakes that all started again with it have drawn a whole map by then
+KEPT_ROUNDS = 120  # stakes that all started again with it have found their crevasses again by then
 
 
 class SavedBars:

@@ -21,7 +21,7 @@ from icestake.world.trips import trip_of
 
 MOST_UNSAFE = 1e-3  # of the stake-rounds on a handheld's clear ground
 NEWS_ROUNDS, HOPS_A_ROUND, MOST_NEWS_ROUNDS = 2, 2, 15  # that the news of an unusable stake may take to a handheld
-NEARBY_M = 2000.0
+NEARBY_M = 500.0
 CLEAR_SAMPLES = 6  # the central map is dear to draw, so the clear share is a mean over so many rounds, evenly spread
 _COUNTS = (
     "stake_rounds",  # on clear ground, without those that are `awaiting_news`
@@ -57,6 +57,7 @@ class ClearGround:
         self._earlier = np.zeros((0, len(run.ids)), bool)  # usable or not yet planted, in the last rounds
         self._seeking = np.zeros(len(run.ids), bool)
         self._usable = self._usable_outside = 0
+        self._last: _Round | None = None  # of the span before
 
     def see(self, first: int, scores: Scores) -> None:
         if not self._teams:
@@ -64,15 +65,21 @@ class ClearGround:
         run, usable = self._run, scores.usable
         is_unplanted = run.scenario.stakes.planted_s > run.ends_s[first : first + len(usable), None]
         seeking, history = self._seek(first, usable), np.vstack([self._earlier, usable | is_unplanted])
-        lasts = {}  # a round is judged at its end, so by each handheld's last row in it
+        rounds: dict[tuple[int, str], list[dict[str, Any]]] = {}
         while (row := self._next) and (index := run.rounds_by(row["t_s"]) - first) < len(usable):
             self._teams[row["handheld"]].take(row)
-            lasts[index, row["handheld"]], self._next = row, next(self._rows, None)
-        for (index, name), row in lasts.items() if run.has_truth else ():
+            rounds.setdefault((index, row["handheld"]), []).append(row)
+            self._next = next(self._rows, None)
+
+        def at_end(index: int) -> _Round:
             recent = history[: len(self._earlier) + index + 1][-MOST_NEWS_ROUNDS - 1 :]
             xy = run.scenario.ice.positions(float(run.ends_s[first + index]))
-            now = _Round(xy, scores.counted[index], scores.covered[index], seeking[index], usable[index], recent)
-            self._teams[name].judge(row["clear"], row["t_s"], now)
+            return _Round(xy, scores.counted[index], scores.covered[index], seeking[index], usable[index], recent)
+
+        for (index, name), rows in rounds.items() if run.has_truth else ():
+            before = None if len(rows) == 1 else at_end(index - 1) if index else self._last
+            self._teams[name].judge(rows, before, at_end(index))
+        self._last = _Round(*map(np.copy, at_end(len(usable) - 1))) if run.has_truth and len(usable) else self._last
         self._earlier = history[-MOST_NEWS_ROUNDS:].copy()
         self._usable += int(usable.sum())
         self._usable_outside += int((usable & ~scores.covered).sum())
@@ -206,22 +213,37 @@ class _Team:
         self._times_s.append(row["t_s"])
         self._spent.append(row["bytes"])
 
-    def judge(self, drawn: bytes, t_s: float, now: _Round) -> None:
-        scenario, place, usable = self._run.scenario, self._trip.place(t_s), now.usable
-        if drawn != self._drawn:
-            self._drawn, self._clear = drawn, shapely.from_wkb(drawn)
+    def judge(self, rows: list[dict[str, Any]], before: _Round | None, now: _Round) -> None:
+        """A stake counts once if any of a round's rows shows it. The last is judged by the round's end.
+
+        The others lie between two ends, so one is at fault for a stake only if it would be at both.
+        """
+        on_it, is_news, is_unsafe = np.zeros((3, len(now.xy)), bool)
+        for row in rows:
+            shown, late, faulty = self._shown(row, now)
+            if row is not rows[-1] and faulty.any():
+                is_since = faulty & ~self._shown(row, before)[2] if before else faulty
+                shown, late, faulty = shown & ~is_since, late | is_since, faulty & ~is_since
+            on_it, is_news, is_unsafe = on_it | shown, is_news | late, is_unsafe | faulty
+        place, near_m = self._trip.place(rows[-1]["t_s"]), NEARBY_M * self._run.scenario.map_scale
+        nearby = now.usable & (np.hypot(*(now.xy - place).T) <= near_m)
+        faults = is_unsafe, on_it & ~now.usable, on_it & now.seeking, on_it & ~now.covered
+        self._counts += [each.sum() for each in (on_it, *faults, is_news & ~on_it, nearby, nearby & on_it)]
+
+    def _shown(self, row: dict[str, Any], then: _Round) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+        """Flags by stake: it counts as on the row's clear ground; it is left out for its news; it is unsafe there."""
+        if row["clear"] != self._drawn:
+            self._drawn, self._clear = row["clear"], shapely.from_wkb(row["clear"])
             shapely.prepare(self._clear)
-        on_it = np.flatnonzero(shapely.contains_xy(self._clear, *now.xy.T))
-        nearby = np.hypot(*(now.xy - place).T) <= NEARBY_M * scenario.map_scale
-        shown = on_it[now.counted[on_it]]
-        unusable_rounds = _unusable_rounds(now.sound, shown)
-        is_news = (unusable_rounds > 0) & now.covered[shown]
-        if (is_news & (unusable_rounds > NEWS_ROUNDS)).any():
-            is_news &= unusable_rounds <= news_rounds(now.xy, place, scenario.map_range_m)[shown]
-        shown = shown[~is_news]
-        sound, covered = usable[shown], now.covered[shown]
-        faults = (~sound | ~covered).sum(), (~sound).sum(), now.seeking[shown].sum(), (~covered).sum()
-        self._counts += len(shown), *faults, is_news.sum(), (usable & nearby).sum(), (sound & nearby[shown]).sum()
+        shown, is_news = shapely.contains_xy(self._clear, *then.xy.T) & then.counted, np.zeros(len(then.xy), bool)
+        unusable_rounds = _unusable_rounds(then.sound, stakes := np.flatnonzero(shown))
+        is_late = (unusable_rounds > 0) & then.covered[stakes]
+        if (is_late & (unusable_rounds > NEWS_ROUNDS)).any():
+            place = self._trip.place(row["t_s"])
+            is_late &= unusable_rounds <= news_rounds(then.xy, place, self._run.scenario.map_range_m)[stakes]
+        is_news[stakes] = is_late
+        shown &= ~is_news
+        return shown, is_news, shown & ~(then.usable & then.covered)
 
     def figures(self) -> dict[str, Any]:
         run, t_s, spent = self._run, np.array(self._times_s), np.cumsum(self._spent)

@@ -58,17 +58,14 @@ class HandheldLog:
         self._attempt, self._is_live = attempt, is_live
         self._folder, self._prefix = run / TABLE, f"{name}-{secrets.token_hex(5)}"
         self._rows: list[dict[str, Any]] = []
-        self._drawn: dict[str, tuple[object, dict[str, bytes]]] = {}
         self._parts = self._rounds = self._held_rounds = 0
 
     def take(self, t_s: float, name: str, handheld: "Handheld", xy: tuple[float, float], sent_bytes: int = 0) -> None:
-        if name not in self._drawn or self._drawn[name][0] != handheld.state():
-            chart = handheld.chart()
-            hazards = chart.lost | chart.opening
-            masks = {"clear": (chart.until_s > t_s) & ~hazards, "hazards": hazards}
-            self._drawn[name] = handheld.state(), {key: shape_of(chart, cells).wkb for key, cells in masks.items()}
-        figures = {"bytes": sent_bytes, "x": xy[0], "y": xy[1]}
-        self._rows.append({"t_s": t_s, "handheld": name, **self._drawn[name][1], **figures})
+        chart = handheld.chart()
+        hazards = chart.lost | chart.opening
+        masks = {"clear": (chart.until_s > t_s) & ~hazards, "hazards": hazards}
+        shapes = {key: shape_of(chart, cells).wkb for key, cells in masks.items()}
+        self._rows.append({"t_s": t_s, "handheld": name, **shapes, "bytes": sent_bytes, "x": xy[0], "y": xy[1]})
 
     def end_round(self) -> None:
         self._rounds, self._held_rounds = self._rounds + bool(self._rows), self._held_rounds + bool(self._rows)

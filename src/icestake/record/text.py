@@ -112,10 +112,14 @@ def _clear_share(shares: Data | None) -> Iterator[tuple[str, str]]:
     elif shares:
         yield "clear share", f"{shares['central']:.3f} on the central map, in {len(shares['times_s'])} sampled rounds"
         for one in shares["handhelds"]:
-            yield "  within 2 km", f"{one['share']:.3f} on handheld {one['id']!r}, against {one['central']:.3f}"
+            yield "  within 500 m", f"{one['share']:.3f} on handheld {one['id']!r}, against {one['central']:.3f}"
         for one in shares.get("ahead", ()):
             driven = f"it showed {one['driven_share']:.3f} of that ground as the team reached it"
             yield "ahead share", f"{one['share']:.3f} on handheld {one['id']!r}; {driven}"
+            yield (
+                "  stops",
+                f"{one['stops']} for want of a clear way; {one['central_stops']} by the central map",
+            )
 
 
 def _crevasses(scores: Data | None) -> Iterator[tuple[str, str]]:
@@ -153,7 +157,7 @@ def _clear_ground(total: Data) -> Iterator[tuple[str, str]]:
         yield "handhelds", f"{count:,}; none showed any stake's ground as clear"
         return
     nearby = total["usable_nearby_shown"] / max(total["usable_nearby"], 1)
-    yield "handhelds", f"{count:,}; their clear ground held {nearby:.1%} of the usable stakes within 2 km"
+    yield "handhelds", f"{count:,}; their clear ground held {nearby:.1%} of the usable stakes within 500 m"
     verdict = "safe" if total["safe"] else "UNSAFE, the limit is 0.1% for each"
     worst = f"{total['worst_unsafe_share']:.3%} for the worst handheld"
     yield "  unsafe on it", f"{total['unsafe'] / shown:.3%} of {shown:,} stake-rounds ({verdict}); {worst}"

@@ -14,7 +14,7 @@ class Trip:
     """Lengths and the speed are on the map. The route does not ride with the ice."""
 
     def __init__(self, points: Sequence[Sequence[float]], leave_s: float = 0.0, speed_m_per_s: float = 1.0) -> None:
-        self.points, self.leave_s, self._speed_m_per_s = np.array(points, float), leave_s, speed_m_per_s
+        self.points, self.leave_s, self.speed_m_per_s = np.array(points, float), leave_s, speed_m_per_s
         self._marks_m = np.r_[0.0, np.hypot(*np.diff(self.points, axis=0).T).cumsum()]
         self.length_m = float(self._marks_m[-1])
         self.arrive_s = leave_s + self.length_m / speed_m_per_s
@@ -23,7 +23,7 @@ class Trip:
         return self.leave_s <= t_s < self.arrive_s
 
     def driven_m(self, t_s: ArrayLike) -> np.ndarray:
-        return np.clip((np.asarray(t_s) - self.leave_s) * self._speed_m_per_s, 0.0, self.length_m)
+        return np.clip((np.asarray(t_s) - self.leave_s) * self.speed_m_per_s, 0.0, self.length_m)
 
     def along(self, driven_m: ArrayLike) -> np.ndarray:
         """With x and y in the last axis."""

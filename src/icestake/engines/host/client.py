@@ -14,7 +14,7 @@ import select
 import socket
 import time
 import zlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -27,6 +27,7 @@ VERSION = 1
 DATAGRAM_BYTES = 4096
 REPLY_BYTES = 1 << 17
 MOST_LISTENING_ROUNDS = 1000
+MOST_RADIUS_M = 2000.0
 KEY_BYTES = 128  # what a stake takes
 ASK_PATIENCE = (5.0, 1.5)  # by default a client waits for this many seconds or rounds, whichever is longer
 SUBMIT_PATIENCE = (20.0, 40.0)
@@ -115,9 +116,20 @@ def may_answer(run: Path) -> bool:
     return False
 
 
-def handheld(run: Path | str, x: float, y: float, rounds: int, timeout_s: float | None = None) -> Message:
-    """Switches a handheld on at this place for so many rounds. Gives `t_s`, and a `chart` for `visitors.unpacked`."""
-    request = {"verb": "handheld", "x": x, "y": y, "rounds": rounds}
+def handheld(
+    run: Path | str,
+    x: float,
+    y: float,
+    rounds: int,
+    timeout_s: float | None = None,
+    radius_m: float = 500.0,
+    way: Sequence[Sequence[float]] = (),
+) -> Message:
+    """Switches a handheld on at this place for so many rounds. Gives `t_s`, and a `chart` for `visitors.unpacked`.
+
+    It books the `way` through some points, or else a disc.
+    """
+    request = {"verb": "handheld", "x": x, "y": y, "rounds": rounds, "radius_m": radius_m, "way": list(way)}
     return _call(Path(run), request, timeout_s, (60.0, 2.0 * rounds + 10), "the handheld has no map")
 
 

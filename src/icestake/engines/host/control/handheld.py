@@ -8,7 +8,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from icestake.engines.handhelds import MOST_VISITORS
-from icestake.engines.host.client import MOST_LISTENING_ROUNDS, Message
+from icestake.engines.host.client import MOST_LISTENING_ROUNDS, MOST_RADIUS_M, Message
 from icestake.engines.host.control.calls import Calls
 from icestake.engines.host.share import Share
 from icestake.errors import UserError
@@ -30,15 +30,19 @@ class Visitors:
     def visit(self, number: int, message: Message, reply: Callable[[Message], None]) -> None:
         x, y, rounds = float(message["x"]), float(message["y"]), int(message["rounds"])
         x0, y0, x1, y1 = self._box
-        if not (x0 <= x <= x1 and y0 <= y <= y1):
-            raise UserError(f"{x:g}, {y:g} is outside the survey")
+        radius_m, way = float(message["radius_m"]), [[float(east), float(north)] for east, north in message["way"]]
+        for east, north in ((x, y), *way):
+            if not (x0 <= east <= x1 and y0 <= north <= y1):
+                raise UserError(f"{east:g}, {north:g} is outside the survey")
+        if not 0 < radius_m <= MOST_RADIUS_M:
+            raise UserError(f"a handheld maps a radius of up to {MOST_RADIUS_M:,.0f} m")
         if not 1 <= rounds <= MOST_LISTENING_ROUNDS:
             raise UserError(f"a handheld listens for 1 to {MOST_LISTENING_ROUNDS} rounds")
         call = self._calls.asked(number)
         call.reply = reply
         if not (call.done or call.is_asked):
             call.is_asked = True
-            self._send(0, "handheld", number, x, y, rounds)
+            self._send(0, "handheld", number, x, y, rounds, radius_m, way)
         reply(call.done or {"waiting": "the handheld is still listening"})
 
     def charted(self, number: int, result: tuple[float, Chart] | None) -> None:

@@ -12,10 +12,12 @@ from collections import Counter, deque
 from collections.abc import Callable, Iterable
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
 from icestake.engines.backhaul import Backhaul
+from icestake.engines.handhelds import Visit
 from icestake.engines.host import channel, system
 from icestake.engines.host.channel import Channel, Loop
 from icestake.engines.host.disk_full import with_room
@@ -188,8 +190,8 @@ class EmulatorProcess:
     def collect(self) -> None:
         self._visit(self._step_s, list(self._members.values()), partial(self._supervisor.send, "collected"))
 
-    def handheld(self, call: int, x: float, y: float, rounds: int) -> None:
-        self._supervisor.send("charted", call, self._air.handhelds.visit(f"visitor {call}", x, y, rounds))
+    def handheld(self, call: int, *visit: Any) -> None:
+        self._supervisor.send("charted", call, self._air.handhelds.visit(f"visitor {call}", Visit(*visit)))
 
     def restore(self, rows: list[int]) -> None:
         for row in rows:
