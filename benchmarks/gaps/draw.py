@@ -12,6 +12,8 @@ from icestake.world.tables import Stakes
 
 ORIGIN = np.array([425e3, 5150e3])
 WIDE_M = 1.0  # no gap so wide may be clear
+BOOKED_ROUNDS = 7  # from a sudden gap until a handheld must have closed it
+_LEAD_ROUNDS = 15  # by which a team books ahead
 
 
 class Tempo(NamedTuple):
@@ -79,9 +81,30 @@ class Story:
         columns = *self._xy.T, 2900.0 + 0 * rows, np.isin(rows, self._gps), *self._flow(self._xy).T, self._planted_s
         stakes = Stakes([f"S{row}" for row in rows], *columns, [()] * len(rows), gateway=rows == nearest)
         x, y = (self._xy[nearest] + 10).tolist()
-        settings = {"seed": self.seed, "duration_s": self.end_s, "round_s": self.tempo.round_s, "crs": "EPSG:32632"}
+        settings: dict[str, Any] = {
+            "seed": self.seed,
+            "duration_s": self.end_s,
+            "round_s": self.tempo.round_s,
+            "crs": "EPSG:32632",
+        }
         settings |= {"fault": self._faults, "crevasse": self._crevasses, "handheld": [{"id": "team", "x": x, "y": y}]}
+        settings["handheld"] = [*settings["handheld"], *self._drivers()]
         return Survey(stakes, settings)
+
+    def _drivers(self) -> list[dict[str, Any]]:
+        """Teams that cross the first gap there and back, twice: one as its news falls due, and one at any later time."""
+        rng, gap, round_s = np.random.default_rng([self.seed, 1]), self.gaps[0], self.tempo.round_s
+        if self.tempo.is_staged or len(gap.xy) < 2:
+            return []
+        teams, along = [], (gap.xy[-1] - gap.xy[0]) / np.hypot(*(gap.xy[-1] - gap.xy[0]))
+        for name, leave_s in ("early", gap.to_s + BOOKED_ROUNDS * round_s), ("late", rng.uniform(gap.to_s, self.end_s)):
+            at = rng.choice(gap.xy) + gap.m_per_day.mean(axis=0) * leave_s / DAY_S
+            ends = at + np.outer(rng.permutation([-1, 1]), along[::-1] * (-1, 1)) * 300
+            near, far = np.clip(ends, self._middle - self._half_m, self._middle + self._half_m).round(1).tolist()
+            times = {"at_s": max(round(leave_s - _LEAD_ROUNDS * round_s), 0), "leave_s": round(leave_s)}
+            trip = {"x": near[0], "y": near[1], "route": [far, near] * 2, "speed_kmh": 30 * 60 / round_s}
+            teams.append({"id": name, **times, **trip})
+        return teams
 
     def known_by_s(self, t_s: float, allowed_s: float) -> float:
         """The start of the last span so long, up to `t_s`, that had no outage."""

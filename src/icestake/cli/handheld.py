@@ -29,7 +29,7 @@ _BY_RADIO = "at", "radius", "route", "out", "rounds", "timeout"
 @click.option(
     "--radius",
     type=click.FloatRange(0, client.MOST_RADIUS_M, min_open=True),
-    default=500.0,
+    default=client.RADIUS_M,
     metavar="M",
     help="How far round it the ground is mapped.  [default: 500; at most 2000]",
 )
@@ -98,12 +98,12 @@ def command(
     refuse_own_file(out, [run], [route] if route else [])
     scenario = load_run_scenario(run)
     way = TeamWay.read(route, scenario.crs, scenario.box) if route else None
-    place = way.ahead.coords[0] if way and not at else parse_point(at or "", "--at", scenario.crs, scenario.box)
-    radius, points = _booking_for(way, place, scenario) if way else (radius, [])
+    x, y = way.ahead.coords[0] if way and not at else parse_point(at or "", "--at", scenario.crs, scenario.box)
+    radius, points = _booking_for(way, (x, y), scenario) if way else (radius, [])
     rounds = rounds or math.ceil(listening_s(told(scenario, "visitor"), radius) / scenario.round_s) + 1
-    heard = client.handheld(run, *place, rounds, timeout, radius, points)
+    heard = client.handheld(run, x, y, rounds, timeout, radius, points)
     chart = unpacked(heard["chart"])
-    saved = from_chart(chart, heard["t_s"], place, Survey([run], also_xy=vouched_xy(chart)))
+    saved = from_chart(chart, heard["t_s"], (x, y), Survey([run], also_xy=vouched_xy(chart)))
     saved.save(out)
     describe_saved(saved, shown := saved.ground())
     if way:

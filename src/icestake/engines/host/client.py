@@ -27,7 +27,7 @@ VERSION = 1
 DATAGRAM_BYTES = 4096
 REPLY_BYTES = 1 << 17
 MOST_LISTENING_ROUNDS = 1000
-MOST_RADIUS_M = 2000.0
+RADIUS_M, MOST_RADIUS_M = 500.0, 2000.0  # that a handheld maps
 KEY_BYTES = 128  # what a stake takes
 ASK_PATIENCE = (5.0, 1.5)  # by default a client waits for this many seconds or rounds, whichever is longer
 SUBMIT_PATIENCE = (20.0, 40.0)
@@ -122,7 +122,7 @@ def handheld(
     y: float,
     rounds: int,
     timeout_s: float | None = None,
-    radius_m: float = 500.0,
+    radius_m: float = RADIUS_M,
     way: Sequence[Sequence[float]] = (),
 ) -> Message:
     """Switches a handheld on at this place for so many rounds. Gives `t_s`, and a `chart` for `visitors.unpacked`.

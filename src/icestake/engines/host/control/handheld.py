@@ -8,7 +8,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from icestake.engines.handhelds import MOST_VISITORS
-from icestake.engines.host.client import MOST_LISTENING_ROUNDS, MOST_RADIUS_M, Message
+from icestake.engines.host.client import MOST_LISTENING_ROUNDS, MOST_RADIUS_M, RADIUS_M, Message
 from icestake.engines.host.control.calls import Calls
 from icestake.engines.host.share import Share
 from icestake.errors import UserError
@@ -30,7 +30,8 @@ class Visitors:
     def visit(self, number: int, message: Message, reply: Callable[[Message], None]) -> None:
         x, y, rounds = float(message["x"]), float(message["y"]), int(message["rounds"])
         x0, y0, x1, y1 = self._box
-        radius_m, way = float(message["radius_m"]), [[float(east), float(north)] for east, north in message["way"]]
+        radius_m = float(message.get("radius_m", RADIUS_M))
+        way = [[float(east), float(north)] for east, north in message.get("way", ())]
         for east, north in ((x, y), *way):
             if not (x0 <= east <= x1 and y0 <= north <= y1):
                 raise UserError(f"{east:g}, {north:g} is outside the survey")
