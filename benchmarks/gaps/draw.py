@@ -92,7 +92,7 @@ class Story:
         return Survey(stakes, settings)
 
     def _drivers(self) -> list[dict[str, Any]]:
-        """Teams that cross the first gap there and back, twice: one as its news falls due, and one at any later time."""
+        """Teams that cross the first gap four times: one as its news falls due, and one at any later time."""
         rng, gap, round_s = np.random.default_rng([self.seed, 1]), self.gaps[0], self.tempo.round_s
         if self.tempo.is_staged or len(gap.xy) < 2:
             return []

@@ -9,7 +9,7 @@ from unittest import mock
 import numpy as np
 import shapely
 
-from benchmarks.gaps.draw import Story
+from benchmarks.gaps.draw import BOOKED_ROUNDS, Story
 from benchmarks.staged_seasons import write_record
 from icestake.engines.backhaul import IMPORT_ROUNDS, Backhaul
 from icestake.engines.sim import run_sim
@@ -50,7 +50,8 @@ def allowed_s(story: Story) -> dict[str, float]:
     round_s, is_sudden = story.tempo.round_s, story.kinds[0] in ("sudden", "slab")
     ranged_s = _NEWS_ROUNDS * round_s + RANGE_AGAIN_S * (not is_sudden)
     read_s = ranged_s if is_sudden and not story.tempo.is_staged else 2 * DAY_S if story.tempo.is_staged else DAY_S
-    return {"central": read_s, "office": read_s + lease_s(round_s), "handheld": ranged_s + _NEWS_ROUNDS * round_s}
+    allowed = {"central": read_s, "office": read_s + lease_s(round_s), "handheld": ranged_s + _NEWS_ROUNDS * round_s}
+    return allowed | {"driver's": BOOKED_ROUNDS * round_s if is_sudden else allowed["handheld"]}
 
 
 def play(story: Story, folder: Path) -> None:
@@ -83,9 +84,13 @@ def play(story: Story, folder: Path) -> None:
 def judge(story: Story, folder: Path) -> Verdict:
     moments = list(Survey([folder / "run"]).moments(_looks_s(story)))
     central = [(moment.t_s, moment.ground().clear) for moment in moments]
-    handheld = ((row["t_s"], shapely.from_wkb(row["clear"])) for row in handheld_rows([folder / "run"]))
+    maps = {"central": central, "office": [*_offices(folder)], "handheld": [], "driver's": []}
+    for row in handheld_rows([folder / "run"]):
+        maps["handheld" if row["handheld"] == "team" else "driver's"].append(
+            (row["t_s"], shapely.from_wkb(row["clear"]))
+        )
     misses, judged = [], {}
-    for name, looks in {"central": central, "office": _offices(folder), "handheld": handheld}.items():
+    for name, looks in maps.items():
         judged[name] = 0
         for t_s, clear in looks:
             known_s = story.known_by_s(t_s, allowed_s(story)[name])

@@ -9,18 +9,20 @@ from dataclasses import replace
 import numpy as np
 import pytest
 import shapely
+from icestake.field.gis.layers import route_layer
 
 from icestake.engines.device.config import load_config
 from icestake.engines.device.gps import Receiver
 from icestake.engines.device.port import Port
 from icestake.engines.device.radio import Radio, pack
 from icestake.engines.device.updates import Updates
+from icestake.field.gis.formats import write_layers
 from icestake.field.ground import Ground, Hazard
-from icestake.field.handheld_map import Avoided, Sighting, blank_map, read_handheld_map
-from icestake.fleet.handheld import Console
-from icestake.stake.hazard_map import frames
+from icestake.field.handheld_map import Avoided, RuledOut, Sighting, blank_map, read_handheld_map
+from icestake.fleet.handheld import Console, MapTable
+from icestake.stake.flood import relay
 from icestake.stake.hazard_map.grid import Chart
-from icestake.stake.hazard_map.handheld import Handheld
+from icestake.stake.hazard_map.handheld import Handheld, Outlook, Waiting
 from icestake.stake.model import model_of
 from icestake.stake.ports import DAY_S
 from icestake.stake.radio import wire
@@ -29,7 +31,6 @@ from tests.engines.device.conftest import CONFIG
 from tests.field.test_commands import icestake
 
 X, Y = 500_000, 5_149_603  # where the receiver is
-TURN_S = 76 * 60  # the third edition begins
 BAR = shapely.box(X + 100, Y - 50, X + 140, Y + 50)
 WAY = "--from", f"{X - 50},{Y}", "--to", f"{X + 50},{Y}"
 
@@ -42,7 +43,9 @@ class Team:
     def __init__(self, folder, stack):
         (folder / "handheld.toml").write_text(CONFIG)
         self.config = config = load_config(folder / "handheld.toml")
-        self.t_s, self.fast_s, self.said, self.until_s = TURN_S - 600, 0.0, [], np.full((40, 40), 1e9)
+        self.t_s, self.fast_s, self.said, self.until_s = 3960, 0.0, [], np.full((40, 40), 1e9)
+        self.hedged_until_s, self.forgotten_s, self.booked = np.zeros((40, 40)), -np.inf, []
+        self.outlook = Outlook(None, 0.0, Waiting.NOTHING)
         self.paths = {"file": folder / "map.json", "page": folder / "map.html", "route": folder / "route.gpx"}
         self.nothing = Ground(0.0, config.crs, config.told.box, shapely.Polygon())
         self.paths["ground"] = folder / "ground.json"
@@ -64,7 +67,14 @@ class Team:
         receiver = Receiver(self.ports["gps"], config._replace(told=replace(told, sheet=sheet)), self)
         radio, blank = Radio(self.ports["radio"], told, self), blank_map("trial", self.nothing)
         self.console = Console(
-            Updates(lambda _: config, self), self, radio, receiver, blank, self.paths, self.said.append
+            Updates(lambda _: config, self),
+            self,
+            radio,
+            receiver,
+            blank,
+            self.paths,
+            self.said.append,
+            MapTable(ground="-"),
         )
 
     def tell(self, name, line):
@@ -73,10 +83,25 @@ class Team:
         assert select.select([self.ports[name]], [], [], 60)[0]
         self.console._poll(0.0)
 
-    def hear(self, kind, edition, is_ours=True):
+    def hear(self, t_s):
+        """A stake's flood, at that time of the survey."""
         told = self.config.told
-        survey = wire.survey_seed(model_of(told.sheet, told.box, told.round_s), told.survey) ^ (not is_ours)
-        self.tell("radio", pack("HEARD", 0, frames.Editions(survey, edition).seal(kind, edition, b"\1").hex()))
+        survey = wire.survey_seed(model_of(told.sheet, told.box, told.round_s), told.survey)
+        self.tell("radio", pack("HEARD", 0, relay.pack(survey, 0, b"", 0, 1 + int(t_s // told.round_s)).hex()))
+
+    def chart(self):
+        none = np.zeros((40, 40), bool)
+        rasters = self.until_s, none, none, self.hedged_until_s
+        return Chart(complex(X - 400, Y - 400), 20, *rasters, forgotten_s=self.forgotten_s)
+
+    def write_route(self, *points):
+        """In metres from the receiver."""
+        way = shapely.LineString(np.add(points, (X, Y)))
+        layer = route_layer(way, replace(self.nothing, vouched=way.buffer(99)), 5.0)
+        write_layers(self.paths["route"], [layer], self.config.crs, self.config.told.box)
+
+    def last_said(self):
+        return read_handheld_map(self.paths["file"]).outlook
 
     def live(self, rounds, quality=1):
         """Returns the saved map's ground."""
@@ -97,8 +122,9 @@ class Team:
 @pytest.fixture
 def team(tmp_path, monkeypatch):
     with ExitStack() as stack:
-        team, none = Team(tmp_path, stack), np.zeros((40, 40), bool)
-        monkeypatch.setattr(Handheld, "chart", lambda _: Chart(complex(X - 400, Y - 400), 20, team.until_s, none, none))
+        team = Team(tmp_path, stack)
+        monkeypatch.setattr(Handheld, "chart", lambda _: team.chart())
+        monkeypatch.setattr(Handheld, "outlook", lambda _: team.outlook)
         team.switch_on()
         yield team
 
@@ -113,36 +139,73 @@ def test_it_vouches_for_nothing_until_its_clock_is_set_right(team, fast_s, how):
     assert team.live(2).clear.area and any("Ended: this computer's clock" in line for line in team.said)
 
 
-def test_news_of_an_edition_that_its_clock_has_not_reached_closes_its_map(team):
-    team.hear(frames.ASK, 2)  # another handheld, whose clock is fast
-    assert team.live(2).clear.area
-    team.hear(frames.ALERT, 2)
-    assert team.live(1).clear.is_empty and team.warnings("news cannot be read")
-    assert team.live(6).clear.is_empty and team.live(1).clear.area
-
-
-def test_a_clock_that_is_seconds_slow_drops_no_news(team, monkeypatch):
-    taken, team.fast_s = [], -30
-    team.live(9)
-    monkeypatch.setattr(Handheld, "_take", lambda _, kind, edition, *rest: taken.append((kind, edition)))
-    team.hear(frames.ALERT, 2)
-    assert team.live(1).clear.area and taken == [(frames.ALERT, 2)]
-
-
-def test_the_frames_of_another_survey_do_not_keep_it_in_touch(team):
-    for is_ours in (True, False):
-        for _ in range(12):
-            team.hear(frames.PULSE, 1, is_ours)
-            team.tell("radio", pack("HEARD", 0, "10" * 20))
-            team.live(1)
-        assert team.console._handheld._shows_nothing != is_ours
-
-
 def test_it_says_so_if_its_date_is_a_whole_day_off(team):
     team.fast_s = DAY_S
     for _ in range(20):
-        team.hear(frames.WORD, 1)
+        team.hear(team.t_s)
     assert team.live(2).clear.is_empty and team.warnings("check this computer's date")
+    team.fast_s = 0
+    team.hear(team.t_s)
+    assert team.live(2).clear.area
+
+
+def test_a_frame_that_waited_while_the_computer_was_held_up_is_dated_from_before(team, monkeypatch):
+    heard = []
+    team.live(2)
+    monkeypatch.setattr(Handheld, "wake", lambda _, now_s, frames: heard.extend(frames) or [])
+    team.cables["radio"].write(pack("HEARD", 0, "10" * 20))
+    assert select.select([team.ports["radio"]], [], [], 60)[0]
+    came_s, team.t_s = team.t_s, team.t_s + 50
+    team.console._poll(0.0)
+    team.console._wake()
+    assert [each.t_s for each in heard] == [came_s]
+
+
+def test_it_says_when_the_team_may_leave_how_far_and_what_it_waits_for(team, monkeypatch):
+    monkeypatch.setattr(Handheld, "book_route", lambda _, points, speed: team.booked.append((points[-1], speed)))
+    team.write_route((0, 0), (390, 0))
+    team.until_s[:], team.outlook = 0, Outlook(7200.0, 0.0, Waiting.BOOKING)
+    team.live(2)
+    assert team.last_said() == "WAIT until 2 h 00 min: the way is clear for 0 of 390 m; its booking is on its way"
+    team.until_s[:, :30], team.outlook = 1e9, Outlook(0.0, 0.0, Waiting.WORDS)
+    team.live(1)
+    assert team.last_said() == "GO: the way is clear for 200 of 390 m; stakes have not vouched for the ground there"
+    team.until_s[:] = 1e9
+    team.save_a_bar(shapely.box(X + 60, Y - 50, X + 80, Y + 50))
+    team.switch_on()
+    team.live(2)
+    assert team.last_said().startswith("WAIT: the way is clear for 60 of 390 m; a crevasse bars it there")
+    team.write_route((0, 0), (0, 100), (390, 100))
+    team.live(2)
+    assert (
+        team.last_said() == "GO: the way is clear to its end, 490 m on"
+        and team.last_said() in team.said[-2] + team.said[-1]
+    )
+    assert np.hstack(team.booked[-1]) == pytest.approx([X + 390, Y + 100, 30 / 3.6], abs=0.1) and len(team.booked) == 3
+    team.write_route((0, 300), (390, 300))
+    team.live(1)
+    assert team.last_said() == "the team is 300 m from its route" and len(team.booked) == 3
+
+
+def test_hedged_ground_is_shown_only_while_the_offices_readings_rule_a_gap_out(team):
+    def load(read_s, stale=()):
+        stakes = [(X + x, Y + y, read_s) for x in range(-400, 400, 45) for y in range(-400, 400, 45)]
+        sound = RuledOut(t_s=team.t_s, area=shapely.box(X - 400, Y - 400, X + 200, Y + 400), stakes=[*stakes, *stale])
+        blank_map("trial", team.nothing).model_copy(update={"ruled_out": sound}).save(team.paths["ground"])
+        return team.live(2).clear
+
+    team.t_s, team.hedged_until_s, team.until_s = 30 * DAY_S, team.until_s, team.hedged_until_s
+    team.switch_on()
+    assert team.live(2).clear.is_empty and team.warnings("clear but for its history")
+    clear = load(team.t_s - DAY_S, [(X - 200, Y, 0.0)])
+    assert clear.contains(shapely.Point(X, Y).buffer(100)) and clear.bounds[2] <= X + 200
+    assert not clear.intersects(shapely.Point(X - 200, Y).buffer(45))
+    assert read_handheld_map(team.paths["file"]).ruled_out is None
+    team.forgotten_s = team.t_s - DAY_S / 2  # a wipe since those readings
+    assert team.live(1).clear.is_empty and load(team.t_s).area
+    team.t_s += 4 * DAY_S
+    team.switch_on()
+    assert team.live(2).clear.is_empty
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
