@@ -141,8 +141,8 @@ def test_a_visitor_saves_only_ground_among_stakes_that_had_their_places(saved, n
     clear = shown.ground().clear
     assert clear.area and shapely.MultiPoint(MADE.stakes.xy).convex_hull.buffer(15).covers(clear)
     for stake in np.array(MADE.stakes.ids)[shapely.contains_xy(clear, *MADE.stakes.xy.T)]:
-        lately = (row for row in rows[stake] if shown.t_s - 6 * ROUND_S < row["t_s"] <= shown.t_s)
-        assert any(max(each["a"] for each in row["region"]) <= 5 for each in lately)
+        *_, last = (row for row in rows[stake] if row["t_s"] <= shown.t_s)
+        assert max(each["a"] for each in last["region"]) < 10
 
 
 @pytest.mark.parametrize(

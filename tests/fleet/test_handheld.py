@@ -9,13 +9,13 @@ from dataclasses import replace
 import numpy as np
 import pytest
 import shapely
-from icestake.field.gis.layers import route_layer
 
 from icestake.engines.device.config import load_config
 from icestake.engines.device.gps import Receiver
 from icestake.engines.device.port import Port
 from icestake.engines.device.radio import Radio, pack
 from icestake.engines.device.updates import Updates
+from icestake.field.export import route_layer
 from icestake.field.gis.formats import write_layers
 from icestake.field.ground import Ground, Hazard
 from icestake.field.handheld_map import Avoided, RuledOut, Sighting, blank_map, read_handheld_map

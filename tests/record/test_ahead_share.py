@@ -12,11 +12,9 @@ from icestake.record import handhelds
 from icestake.record.ahead_share import Drive
 from icestake.storage import parquet
 from icestake.world.trips import Trip
-from tests.open_bugs.marks import expect_failure
-from tests.stake.hazard_map.bench import SPACING_M
 from tests.world.support import make
 
-LEAVE_S, END_M = 7200, 1000.0  # in their first hour, stakes have no bytes to spare for a handheld
+LEAVE_S, END_M, SPACING_M = 7200, 1000.0, 45.0
 
 
 def driven(folder, speed_kmh, workers=1):
@@ -46,11 +44,10 @@ def test_a_slow_team_is_shown_the_way_far_beyond_the_range_of_its_first_place(tm
     assert report.handhelds["safe"] and not report.handhelds["unchecked"]
 
 
-def test_a_team_at_30_km_an_hour_sees_the_way_ahead(fast, request):
+def test_a_team_at_30_km_an_hour_sees_the_way_ahead(fast):
     report = api.check(fast)
     (ahead,) = report.clear_share["ahead"]
     assert report.handhelds["safe"] and report.clear_share["central"] > 0.3
-    expect_failure(request, "it moves faster than its lease spreads")
     assert ahead["share"] >= 0.8 and ahead["driven_share"] >= 0.95
 
 

@@ -93,9 +93,10 @@ def test_a_stake_that_drifts_off_an_unchanged_map_no_longer_counts(tmp_path):
 
 
 def test_check_prints_the_clear_share_of_the_central_map_and_of_each_handheld(tmp_path):
+    """Of the 26 stakes within 500 m, they show 10 and 23."""
     text = run_check(record(tmp_path, {"one": range(10), "other": range(30)})).output
     assert re.search(r"clear share +1\.000 on the central map", text)
-    assert "0.250 on handheld 'one', against 1.000" in text and "0.750 on handheld 'other'" in text
+    assert "0.385 on handheld 'one', against 1.000" in text and "0.885 on handheld 'other'" in text
 
 
 @pytest.mark.parametrize("rounds", [0, ROUNDS - 10])
