@@ -79,9 +79,7 @@ class Handheld:
             raise UserError(f"a handheld's radius must be above 0 and at most {MOST_RADIUS_M:,.0f} m, not {radius_m:g}")
         self._radius, self._route, self._is_replaced = _radius_cells(self._model, radius_m), None, True
 
-    def book_route(
-        self, points: Sequence[Sequence[float]], speed_m_per_s: float, leave_s: float | None = None
-    ) -> None:
+    def book_route(self, points: Sequence[Sequence[float]], speed_m_per_s: float, leave_s: float | None = None) -> None:
         """From the handheld's place through those, in place of what was booked. It leaves as soon as it can, or then.
 
         Off the route, and after its end, the handheld books a disc.

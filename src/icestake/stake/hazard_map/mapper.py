@@ -67,6 +67,7 @@ class Mapper:
         self._inbox: list[Frame] = []
         self._reviewed_s = math.inf
         self._open: set[int] = set()  # the links whose alarms the herald knows of
+        self._placed = 0  # peers whose places it had, when it last looked for cracks on duty
         self._was_on_duty = False  # in the survey's last wake
 
     @property
@@ -118,11 +119,12 @@ class Mapper:
         if self.spot_checks:
             checks = self.spot_checks
             self._marks.doubt(now_s, checks.doubted(now_s, own.place) + checks.torn(now_s, own.place))
+        if was_on_duty and (placed := len(self.vicinity.offsets(own.place))) != self._placed:
+            self._placed = placed
+            self._cracks.hurry(now_s)
         if now_s >= self._cracks.due_s:
             self._look(now_s, estimate)
         is_sent = bool(sweeper.flood or was_on_duty) and sweeper.speak(now_s, self.is_unproven())
-        if self.is_on_duty and not was_on_duty:
-            self._cracks.hurry(now_s)
         if is_sent:
             herald.note_sent(now_s)
         if not is_brief and herald.speak(now_s, self._budget.is_map_hushed):
