@@ -7,11 +7,12 @@ from datetime import UTC, datetime
 import numpy as np
 
 from icestake.office.intake import TABLES
+from icestake.office.reports import Report, pack_report
 from icestake.office.spool import Arrival, Label, Spool
 from icestake.stake.ledger.disk import Changes
 from icestake.stake.ports import Ellipse, Estimate, Reading, address
 from icestake.stake.uplink import standings, words
-from icestake.stake.uplink.parcels import Report, pack_readings, pack_report
+from icestake.stake.uplink.parcels import pack_readings
 from icestake.storage.csv_file import write_csv
 from icestake.storage.holdings import held_table
 from icestake.storage.lists import as_list

@@ -10,9 +10,10 @@ import pyarrow as pa
 import pytest
 
 from icestake.office import importing
+from icestake.office.reports import pack_items, with_serial
 from icestake.stake.ledger.disk import Changes, Entry
 from icestake.stake.ports import Reading, address
-from icestake.stake.uplink.parcels import Item, pack_items, with_serial
+from icestake.stake.uplink.parcels import Item
 from icestake.storage.csv_file import write_csv
 from icestake.storage.holdings import dump_disks, held_table
 from icestake.storage.lists import as_list

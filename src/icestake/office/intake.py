@@ -10,6 +10,7 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from icestake.office import reports
 from icestake.office.audits import unmet
 from icestake.office.earlier import renewals
 from icestake.office.spool import Arrival, Label
@@ -74,7 +75,7 @@ class Intake:
         for received_s, parcel in arrivals:
             try:
                 if self._add(label, received_s, parcel, latest_s) and (
-                    parcels.needs_receipt(parcel) or _is_probe(label, parcel)
+                    reports.needs_receipt(parcel) or _is_probe(label, parcel)
                 ):
                     receipts.append(parcels.code_of(parcel))
             except (ValueError, IndexError):
@@ -140,12 +141,12 @@ class Intake:
             return self._add_standing(label, received_s, parcel, latest_s)
         if parcel[0] == parcels.SWEPT:
             return self._add_swept(label, received_s, parcel, latest_s)
-        if parcel[0] == parcels.RENEWALS:
+        if parcel[0] == reports.RENEWALS:
             t_s, entry = renewals.unpack(parcel)
             row = {"t_s": t_s, "entry": entry, "gateway": label.stake, "received_s": received_s}
             self._rows["renewals"] += [] if self._is_misdated(parcel, t_s, received_s, latest_s) else [row]
             return True
-        if parcel[0] == parcels.DEBUTS:
+        if parcel[0] == reports.DEBUTS:
             debut = renewals.unpack_debut(parcel, label.model)
             named = self._by_low_bits.get(debut.origin, [debut.origin])
             if (
@@ -157,30 +158,30 @@ class Intake:
                     debut, {"t_s": debut.t_s, "stake": self._ids[named[0]], "received_s": received_s}, label.stake
                 )
             return True
-        if parcel[0] not in (parcels.FIX, parcels.REPORT, parcels.BOOT, parcels.ALARMS, parcels.ITEMS):
+        if parcel[0] not in (reports.FIX, reports.REPORT, reports.BOOT, reports.ALARMS, reports.ITEMS):
             raise ValueError("an unknown kind of parcel")
         if not self._knows(origin := parcels.origin_of(parcel)):
             return False
         rows = self._rows
         common: dict[str, Any] = {"stake": self._ids[origin], "received_s": received_s}
-        if parcel[0] == parcels.FIX:
-            rows["fixes"].append(common | parcels.unpack_fix(parcel)._asdict())
+        if parcel[0] == reports.FIX:
+            rows["fixes"].append(common | reports.unpack_fix(parcel)._asdict())
             return True
-        common["t_s"], items = parcels.unpack_items(parcel)
+        common["t_s"], items = reports.unpack_items(parcel)
         if self._is_misdated(parcel, common["t_s"], received_s, latest_s):
             return False
-        if parcel[0] in (parcels.REPORT, parcels.BOOT):
+        if parcel[0] in (reports.REPORT, reports.BOOT):
             self._add_report(
-                parcels.unpack_report(parcel, label.model), common, None if received_s is None else label.stake
+                reports.unpack_report(parcel, label.model), common, None if received_s is None else label.stake
             )
         known = [item for item in items if self._knows(item.about)]
         alarms = [item for item in known if item.kind != parcels.READ]
         rows["reported"] += [common | alarm._asdict() | {"about": self._ids[alarm.about]} for alarm in alarms]
-        serial, is_first = parcels.serial_of(parcel)
+        serial, is_first = reports.serial_of(parcel)
         rows["news"] += [
             common | {"serial": serial, "is_first": is_first, "of_s": t_s, "about": self._ids[about], "kind": kind}
             for t_s, about, kind, raised in items
-            if serial and len(known) == len(items) and (raised or parcel[0] == parcels.ITEMS)
+            if serial and len(known) == len(items) and (raised or parcel[0] == reports.ITEMS)
         ]
         return len(known) == len(items)
 
@@ -231,7 +232,7 @@ class Intake:
             return False
         return self._add_audit(parcel, told.audit) if told.audit else True
 
-    def _add_report(self, report: parcels.Report, common: dict[str, Any], gateway: str | None) -> None:
+    def _add_report(self, report: reports.Report, common: dict[str, Any], gateway: str | None) -> None:
         rows = self._rows
         word = {"complete": report.is_complete, "serial": report.serial if report.is_complete else None}
         rows["estimates"].append(common | report.estimate.as_row() | word | {"gateway": gateway})
@@ -243,4 +244,4 @@ class Intake:
 
 def _is_probe(label: Label, parcel: bytes) -> bool:
     """Whether it is the gateway's own report, whose receipt shows it that its uplink works."""
-    return parcel[0] == parcels.REPORT and parcels.origin_of(parcel) == address(label.stake)
+    return parcel[0] == reports.REPORT and parcels.origin_of(parcel) == address(label.stake)

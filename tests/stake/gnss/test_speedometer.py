@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
+from icestake.office import reports
 from icestake.stake.gnss.speedometer import Speedometer
 from icestake.stake.model import model_of
 from icestake.stake.ports import DAY_S, DataSheet, Ellipse, Estimate, Fix, GpsSheet
-from icestake.stake.uplink import parcels
 from icestake.world.settings import REALISTIC
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
@@ -87,8 +87,8 @@ def test_a_slow_error_that_the_data_sheet_states_is_no_speed():
 def test_a_report_to_the_office_keeps_a_raised_growth(bounds):
     growth = bounds * MODEL.bound_m_per_s
     estimate = Estimate(0, 0.0, 0.0, 0.0, 0.0, 0.0, growth, (Ellipse(0.0, 0.0, 2.0, 2.0, 0.0),))
-    (parcel,) = parcels.pack_report(parcels.Report(1, 0.0, estimate, None, [], False), MODEL)
-    assert 0.999 * growth <= parcels.unpack_report(parcel, MODEL).estimate.growth_m_per_s <= 1.05 * growth
+    (parcel,) = reports.pack_report(reports.Report(1, 0.0, estimate, None, [], False), MODEL)
+    assert 0.999 * growth <= reports.unpack_report(parcel, MODEL).estimate.growth_m_per_s <= 1.05 * growth
 
 
 def test_regions_hold_in_a_storm_before_the_fixes_have_shown_that_the_ice_outruns_its_bound(tmp_path):

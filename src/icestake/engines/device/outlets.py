@@ -6,11 +6,11 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from icestake.engines.device.config import Config
+from icestake.office.reports import Report, pack_fix, pack_report
 from icestake.office.spool import MOST_AHEAD_S, Arrival, Label, Spool
 from icestake.stake.ports import DAY_S, Fix, Output, address, reach_m
 from icestake.stake.uplink import standings
 from icestake.stake.uplink.account import Account
-from icestake.stake.uplink.parcels import Report, pack_fix, pack_report
 from icestake.stake.uplink.periods import fresh_s
 
 HISTORY_FOLDER = "history"

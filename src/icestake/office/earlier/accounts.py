@@ -6,8 +6,8 @@ import numpy as np
 import pyarrow as pa
 
 from icestake.office.earlier.renewals import TICK_S
+from icestake.office.reports import SERIALS
 from icestake.stake.ports import DAY_S
-from icestake.stake.uplink.parcels import SERIALS
 
 RUN_S = 2 * DAY_S  # no run of serials is in use for longer, so an older one is another life's
 

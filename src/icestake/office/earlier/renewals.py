@@ -10,10 +10,10 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from icestake.office.reports import DEBUTS, RENEWALS, SERIALS, Report
 from icestake.stake.model import Model
 from icestake.stake.ports import Ellipse, Estimate
 from icestake.stake.radio.wire import Fields
-from icestake.stake.uplink.parcels import DEBUTS, RENEWALS, SERIALS, Report
 
 TICK_S = 600  # renewals are dated by multiples of this, so that many share one head
 FRESH_S = 1800.0  # a renewal tells only whether the stake's evidence is younger than this

@@ -18,6 +18,7 @@ from icestake.stake.radio import wire
 from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.demands import Action, Demand, Priority
 from icestake.stake.uplink import parcels, seals
+from icestake.stake.uplink.frames import LEAST_PAYLOAD_BYTES
 from icestake.stake.uplink.receipts import HURRIED_ROUNDS, LEISURE_ROUNDS, Trail
 
 # journal/office/daily-records-as-cargo.md has the figures behind these.
@@ -35,7 +36,6 @@ _HEADER = struct.Struct("<c3s3sBB")  # the mark, the sender, the addressee, a se
 _NAME_BYTES, _ANSWER_BYTES, _CHECKSUM_BYTES, _LOAD_UNIT_BYTES = 3, 2, 4, 32
 _NOBODY = b"\xff" * _NAME_BYTES
 _FRAMING_BYTES = _HEADER.size + _CHECKSUM_BYTES
-_LEAST_PAYLOAD_BYTES = _FRAMING_BYTES + wire.SECTION_BYTES + parcels.LEAST_BYTES
 _KEPT_FLIGHTS = 16
 
 
@@ -74,7 +74,7 @@ class Carrier:
         self._name, self._budget, self._seed, self._round_s = _name_of(number), budget, seed, model.round_s
         self._frame_cost = radio.frame_overhead_bytes + _FRAMING_BYTES
         self._room = min(radio.max_frame_bytes - self._frame_cost, 255)
-        paid_bytes = max(int(WORTHWHILE_SHARE * budget.depth), radio.frame_overhead_bytes + _LEAST_PAYLOAD_BYTES)
+        paid_bytes = max(int(WORTHWHILE_SHARE * budget.depth), radio.frame_overhead_bytes + LEAST_PAYLOAD_BYTES)
         self.parcel_bytes = min(self._room, paid_bytes - self._frame_cost) - wire.SECTION_BYTES  # any stake can pay
         self.arrived: list[bytes] = []  # at this gateway, until the caller takes them
         self.released: list[bytes] = []  # parcels of readings that neighbours say are in the office, likewise
