@@ -135,6 +135,7 @@ class Neighbours:
         self.skipped = 0  # the rounds before this one in which it chose not to wake at all
         self.slept_s = -math.inf  # the last round that it slept through. Messages held from then take no vacancy
         self.crowded = False
+        self.is_loosely_held = True  # its links leave room for another place, as of the last step
         self.rankings = 0  # counts the times that the bar for becoming a peer was eased
         self.links_changed, self.relist_m = False, 0.0  # a peer has gone, or a range is this far from the list's
         self.beliefs_heard = 0

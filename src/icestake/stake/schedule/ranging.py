@@ -21,7 +21,7 @@ from icestake.stake.radio.demands import Priority
 from icestake.stake.radio.link import LinkRange, noise_m
 from icestake.stake.radio.neighbours import CHECKED, MAX_PEERS, MODES, MUTUAL, NO_SLOT, UNLUCKY_TRIES, Neighbours, Peer
 from icestake.stake.schedule.interval import Interval, Result
-from icestake.stake.schedule.ration import LEAST_LINKS, Ration
+from icestake.stake.schedule.ration import Ration
 from icestake.stake.schedule.speaker import HEARTBEAT_ROUNDS, RESUMING_ROUNDS, Speaker
 
 YOUNG_RESULTS, SOON = 3, 0.45  # a trend with fewer is ranged after this share of the time that makes a peer absent
@@ -313,7 +313,7 @@ class Ranger:
             wanted.sort(key=lambda peer: 0 if peer.is_proven else peer.tries)
         self._is_idle = not any(self._may_try(peer) for _, _, peer in due)
         is_new = len(due) < len(present) and any(neighbours.round - peer.met < 2 * CARRY_ROUNDS for peer in present)
-        is_new |= neighbours.backbone.is_listener and len(due) < LEAST_LINKS
+        is_new |= neighbours.backbone.is_listener and len(due) < self._ration.wanted_links
         next_s = min(due[0][0] if due else math.inf, self._watch_due_s, (now_s // step_s + 1) * step_s)
         rounds = math.ceil((next_s - now_s) / round_s - 0.3) if next_s > now_s else 2
         neighbours.review_round = neighbours.round + (1 if wanted or is_new else rounds)

@@ -13,7 +13,8 @@ from icestake.stake.radio.backbone import TURN_ROUNDS
 from icestake.stake.radio.budget import Supply
 from icestake.stake.radio.neighbours import MAX_PEERS, MODES, Neighbours, Peer
 
-LEAST_LINKS = 6
+LEAST_LINKS, MOST_LINKS = 6, 10  # of a listener; and where frames collide, of one whose links leave its place in doubt
+FIRST_TURNS, LAST_TURN = 2, 5  # it asks for no more in its first turns. After the last, it ranges in any round
 GROWING = 1.07  # a crowd that seems this much larger than a round ago has not been counted yet
 STARTS_IN_ROUND = 6  # so many listeners in earshot begin to range in each round
 BACKBONE_ROUNDS = 20  # the longest that a listener waits for it
@@ -33,6 +34,13 @@ class Ration:
     @property
     def _collides(self) -> bool:
         return self._neighbours.backbone.is_declared
+
+    @property
+    def wanted_links(self) -> int:
+        """Of a listener."""
+        neighbours = self._neighbours
+        has_begun = neighbours.round >= self._turn_round + FIRST_TURNS * TURN_ROUNDS
+        return MOST_LINKS if has_begun and neighbours.is_loosely_held else LEAST_LINKS
 
     def gap_s(self, peer: Peer) -> float:
         """From one routine reading of a link to the next. Infinite if either end is full."""
@@ -70,7 +78,7 @@ class Ration:
         links = sum(peer.is_proven for peer in peers)
         if self._collides:  # a listener first tries the peers that it has
             links = sum(bool(peer.link) or not (peer.is_beyond or peer.is_full) for peer in peers)
-        return not neighbours.listens or links < max(LEAST_LINKS, MAX_PEERS * load.share(1))
+        return not neighbours.listens or links < max(self.wanted_links, MAX_PEERS * load.share(1))
 
     def _is_too_early(self) -> bool:
         """To know how many links are due, or with whom."""
@@ -90,7 +98,7 @@ class Ration:
             lot = (neighbours.address >> 8 & 0xFF) / 256
             self._turn_round = min(self._turn_round, neighbours.round + int(lot * self._load.census / STARTS_IN_ROUND))
         since = neighbours.round - self._turn_round
-        return since >= 0 and since % TURN_ROUNDS <= neighbours.skipped
+        return since > LAST_TURN * TURN_ROUNDS or (since >= 0 and since % TURN_ROUNDS <= neighbours.skipped)
 
     def _choose_links(self, new: list[Peer], now_s: float) -> list[Peer]:
         """Each listener ranks the backbone in an order of its own, so that their links spread evenly.
@@ -106,7 +114,7 @@ class Ration:
         chosen = {peer for peer in present if peer.link or (peer in first and peer in roomy)}
         others = sorted((peer for peer in present if peer not in chosen), key=lambda peer: peer not in roomy)
         most = LEAST_LINKS if self._can_be_refused else int(not any(peer in chosen for peer in new))
-        chosen.update(others[: min(max(LEAST_LINKS - len(chosen), 0), most)])
+        chosen.update(others[: min(max(self.wanted_links - len(chosen), 0), most)])
         return [peer for peer in new if peer in chosen]
 
     def _aloofness(self, peers: list[Peer]) -> dict[Peer, float]:

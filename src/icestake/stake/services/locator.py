@@ -28,6 +28,8 @@ from icestake.stake.publish.publisher import Publisher
 from icestake.stake.radio.neighbours import Neighbours
 from icestake.stake.radio.outbox import Outbox
 
+FIRM_SIGMAS = 3.5  # of a link. Links that check each other let no fault move the stake further
+
 
 class Locator:
     """In a wake that thinks: `begin_round`, any `take_fixes`, `update` and `offer`, and after speaking `publish`."""
@@ -98,6 +100,8 @@ class Locator:
         if needs_evidence:
             belief.errors.expire()
         belief.update(now_s, anchors.update(now_s))
+        is_firm = len(belief.modes) == 1 and belief.modes[0].bound_m < FIRM_SIGMAS * self._model.link_sigma_m
+        self._neighbours.is_loosely_held = anchors.frame.bends or not is_firm
         if belief.modes:
             self.placed_round = self._neighbours.round
         self._alarms.set(self._address, "ranging", belief.errors.radio_faulty)

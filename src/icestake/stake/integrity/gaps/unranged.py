@@ -25,6 +25,7 @@ PROBING_ROUNDS = 30  # from a link's first failure
 DEADLINE_ROUNDS = 20  # a link that is heard, and has failed for so long, is cut after MOST_TRIES at any loss
 STARVED_ROUNDS = 4  # ... or after SUSPECT_TRIES, if it has then waited so long for the bytes of another
 CHANCE = 1e-6  # the most that lost exchanges may explain of an alarm
+JAM_CHANCE = 2e-3  # ... and of a check of other links, in a crowd whose frames collide
 SHARED_LOSS = 0.05  # the chance that one collision, or a missed appointment, takes all the tries of a wake
 MOST_OUTAGES = 2  # of one stake's links, so many may begin or end together
 FEWEST_SOUND, SOUND_SHARE = 2, 0.6  # links that must have answered meanwhile, and for each that fails
@@ -47,6 +48,7 @@ class _Failure:
     noted_s: float = math.inf  # when the peer had last been heard, as of the last review
     ripe_s: float = math.inf  # when it had failed often enough to be judged
     is_raised: bool = False
+    has_stirred: bool = False
     is_ousted: bool = False  # another stake took its place as a peer while it was heard, which says nothing of the link
     is_singled_out: bool = False  # another link has answered since this one became suspect
 
@@ -102,7 +104,8 @@ class UnrangedLinks:
                 failure.peer, failure.tries = peer, failure.tries + 1
                 failure.tries_since_heard += failure.is_heard
                 failure.wakes += peer not in asked[:place]
-                self.doubts_own_links |= failure.tries == self._stirring_tries
+                if failure.tries >= self._stirring_tries and not failure.has_stirred:
+                    self.doubts_own_links = failure.has_stirred = True
                 if failure.tries == COMPANY_TRIES:
                     failure.ripe_s = now_s
         if not self._failures:
@@ -117,7 +120,8 @@ class UnrangedLinks:
         sound = {each.address for each in answers} - {each.peer.address for each in suspects}
         is_local = len(sound) >= max(FEWEST_SOUND, SOUND_SHARE * len(suspects))
         has_company = is_local and len(suspects) > 1
-        is_telling = any(each.is_heard and each.tries >= COMPANY_TRIES and not each.is_raised for each in suspects)
+        telling = max(self._stirring_tries, COMPANY_TRIES)
+        is_telling = any(each.is_heard and each.tries >= telling and not each.is_raised for each in suspects)
         is_calling = has_company and sum(each.tries >= self._stirring_tries for each in suspects) > 1
         if (is_calling or is_telling) and self._warned_s < min(each.first_s for each in suspects):
             self._warned_s, self._checks, self.doubts_neighbours_links = now_s, 1, True
@@ -149,8 +153,13 @@ class UnrangedLinks:
 
     @property
     def _stirring_tries(self) -> int:
-        """After so many failures, other links are checked. In a jammed crowd, fewer would let the checks feed on it."""
-        return COMPANY_TRIES if self._is_jammed else SUSPECT_TRIES
+        """After so many failures, other links are checked.
+
+        In a jammed crowd each check makes others fail, so it takes as many as are rare at the measured loss.
+        """
+        if not self._is_jammed:
+            return SUSPECT_TRIES
+        return min(max(math.ceil(math.log(JAM_CHANCE, self._loss)), COMPANY_TRIES), MOST_TRIES)
 
     def failing(self) -> list[Peer]:
         """Links that are heard, fail more often than the data sheet explains, and have no alarm yet."""
