@@ -287,7 +287,7 @@ def test_a_saved_map_that_cannot_be_read_is_named(team):
 def test_a_warning_that_stands_is_given_again_when_more_ground_closes(team):
     points = '<rtept lon="8.994" lat="46.5"/><rtept lon="9.004" lat="46.5"/>'  # it begins outside the stakes
     team.paths["route"].write_text(f'<gpx version="1.1" creator="team"><rte>{points}</rte></gpx>')
-    team.until_s[:, 17] = 0
+    team.until_s[:, (17, 28)] = 0  # the first is behind the team
     team.live(2)
     team.said.clear()
     team.live(2)
@@ -295,7 +295,7 @@ def test_a_warning_that_stands_is_given_again_when_more_ground_closes(team):
     team.until_s[:, 22] = 0
     team.live(3)
     (route,), (_,) = team.warnings("the route is cut by uncertain ground"), team.warnings("within 50 m")
-    assert f"at {X + 40},{Y} and" in route
+    assert f"at {X + 40},{Y} and {X + 160},{Y}." in route
 
 
 def test_it_bars_what_the_offices_file_bars_for_as_long_as_that_does(team):

@@ -23,13 +23,14 @@ X, Y = 425e3, 5150e3
 TEAM = X + 66, Y + 44
 
 
-def survey(folder, **keys):
+def survey(folder, trip=None, **keys):
     jitter = np.random.default_rng(1).uniform(-8, 8, (12, 2)).tolist()
     stakes = [
         {"x": X + n % 4 * 44 + dx, "y": Y + n // 4 * 44 + dy, "z": 2900, "gps": int(n in (0, 3, 5, 8, 11))}
+        | {"gateway": int(n == 1 and trip is not None)}
         for n, (dx, dy) in enumerate(jitter)
     ]
-    team = {"id": "team", "x": TEAM[0], "y": TEAM[1]}
+    team = {"id": "team", "x": TEAM[0], "y": TEAM[1]} | (trip or {})
     return support.write(folder, stakes, {}, crs="EPSG:32632", duration_s=30_000, handheld=[team], **keys)
 
 
@@ -57,7 +58,9 @@ def wait(folder, running, condition):
 
 
 def test_real_stakes_give_a_real_handheld_its_map_which_goes_blank_while_the_air_is_gone(tmp_path, launch):
-    path, out = survey(tmp_path, terrain={"altimeter": "live"}), tmp_path / "air"
+    """The team waits for its handheld's word, and is then moved along its route by hand."""
+    trip = {"route": [[X + 20, Y + 44]], "leave_s": 30_000}
+    path, out = survey(tmp_path, trip, terrain={"altimeter": "live"}), tmp_path / "air"
     running = [launch("air.log", "air", path, "--out", out, "--speedup", 60)]
     await_ = partial(wait, tmp_path, running)
 
@@ -69,7 +72,19 @@ def test_real_stakes_give_a_real_handheld_its_map_which_goes_blank_while_the_air
     running += [launch("stakes.log", "stake", file) for file in out.glob("*/stake.toml")]
     running.append(launch("team.log", "handheld", out / "team" / "handheld.toml"))
     await_(lambda: shapely.contains_xy(clear(), *TEAM))
-    assert (out / "team" / "map.html").exists()
+    await_(lambda: ": GO: the way is clear" in (tmp_path / "team.log").read_text())
+    assert (out / "team" / "map.html").exists() and ": WAIT" in (tmp_path / "team.log").read_text()
+
+    def office_rules_out_gaps():
+        office, ground = tmp_path / "office", out / "ground.json"
+        importing = "import", out / "s1" / "uplink", "--scenario", out / "scenario.toml", "--out", office
+        said = [
+            CliRunner().invoke(main, [*map(str, each)])
+            for each in (importing, ("handheld", office, "--ground", ground))
+        ]
+        return "It rules out a gap" in said[1].output
+
+    await_(office_rules_out_gaps)
     status = CliRunner().invoke(main, ["stake", str(out / "s6" / "stake.toml"), "--status", "--json"])
     estimate, (x, y) = json.loads(status.stdout)["estimate"], load_scenario(path).stakes.xy[6]
     assert np.hypot(estimate["x"] - x, estimate["y"] - y) < estimate["reach_m"] < 10
@@ -81,7 +96,9 @@ def test_real_stakes_give_a_real_handheld_its_map_which_goes_blank_while_the_air
     (out / "team" / "at.txt").write_text(f"{X + 20},{Y + 30}")
     await_(lambda: np.allclose(read_handheld_map(out / "team" / "map.json").at, (X + 20, Y + 30), 0, 0.01))
     await_(lambda: not clear().is_empty)
-    assert "WARNING: you are on or beside uncertain ground" in (tmp_path / "team.log").read_text()
+    said = (tmp_path / "team.log").read_text()
+    assert "WARNING: you are on or beside uncertain ground" in said and "reached the end of its route" in said
+    assert "office's bars" not in said
 
 
 def test_a_survey_that_is_too_large_to_rehearse_is_refused_at_once(tmp_path):

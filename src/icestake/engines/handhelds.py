@@ -20,6 +20,7 @@ if TYPE_CHECKING:
 
 MOST_VISITORS = 256  # that are remembered; the one that was asked for longest ago is dropped first
 ROW_GAP_S = 15.0  # of a handheld that drives
+ARRIVED_ROUNDS = 30  # after which a team is in camp, and books no more
 _WALK_M_PER_S = 1.0  # that a visitor books, since it stays where it is
 _ANSWER_STEPS = 2  # from a guest's first word until other shares' frames reach it
 
@@ -117,6 +118,8 @@ class Handhelds:
         handheld, guest, first_step = team.on = team.on or self._switch_on(team, step)
         handheld.move_to(*(place := guest.trip.place(t_s)))
         frames = handheld.wake(t_s, guest.read(step_start_s(step, self._scenario.round_s), t_s))
+        if team.table.route and t_s > guest.trip.arrive_s + ARRIVED_ROUNDS * self._scenario.round_s:
+            frames = []
         is_told = frames or is_last or step == first_step  # a share that has restarted must learn of it again
         sent = [guest.send(handheld.send_s(t_s), frames)] if is_told else []
         team.sent_bytes += sum(int(each.headers["air_bytes"].sum()) for each in sent)
