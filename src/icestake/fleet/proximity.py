@@ -3,6 +3,7 @@
 import cmath
 import math
 from bisect import bisect_left
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
@@ -37,8 +38,9 @@ def nearby(ground: Ground, x: float, y: float) -> tuple[str, str]:
             under.append(what)
     problems = [f"you are on or beside {' and '.join(under)}"] if under else []
     for ring_m, near in zip(WARNINGS_M, rings, strict=True):
-        if kinds := " and ".join(what for what, _ in near):
-            problems.append(f"{kinds} {'are' if near[1:] else 'is'} within {ring_m:g} m")
+        if counts := Counter(what for what, _ in near):
+            kinds = " and ".join(what + f" on {count} sides" * (count > 1) for what, count in counts.items())
+            problems.append(f"{kinds} {'are' if len(counts) > 1 else 'is'} within {ring_m:g} m")
     places = " and ".join(place for near in rings for _, place in near)
     return "; ".join(problems), f": {places}" if places else ""
 
