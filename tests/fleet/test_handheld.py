@@ -45,7 +45,7 @@ class Team:
         self.config = config = load_config(folder / "handheld.toml")
         self.t_s, self.fast_s, self.said, self.until_s = 3960, 0.0, [], np.full((40, 40), 1e9)
         self.hedged_until_s, self.forgotten_s, self.booked = np.zeros((40, 40)), -np.inf, []
-        self.outlook = Outlook(None, 0.0, Waiting.NOTHING)
+        self.outlook = Outlook(None, Waiting.NOTHING)
         self.paths = {"file": folder / "map.json", "page": folder / "map.html", "route": folder / "route.gpx"}
         self.nothing = Ground(0.0, config.crs, config.told.box, shapely.Polygon())
         self.paths["ground"] = folder / "ground.json"
@@ -164,10 +164,10 @@ def test_a_frame_that_waited_while_the_computer_was_held_up_is_dated_from_before
 def test_it_says_when_the_team_may_leave_how_far_and_what_it_waits_for(team, monkeypatch):
     monkeypatch.setattr(Handheld, "book_route", lambda _, points, speed: team.booked.append((points[-1], speed)))
     team.write_route((0, 0), (390, 0))
-    team.until_s[:], team.outlook = 0, Outlook(7200.0, 0.0, Waiting.BOOKING)
+    team.until_s[:], team.outlook = 0, Outlook(7200.0, Waiting.BOOKING)
     team.live(2)
     assert team.last_said() == "WAIT until 2 h 00 min: the way is clear for 0 of 390 m; its booking is on its way"
-    team.until_s[:, :30], team.outlook = 1e9, Outlook(0.0, 0.0, Waiting.WORDS)
+    team.until_s[:, :30], team.outlook = 1e9, Outlook(0.0, Waiting.NOTHING)
     team.live(1)
     assert team.last_said() == "GO: the way is clear for 200 of 390 m; stakes have not vouched for the ground there"
     team.until_s[:] = 1e9
@@ -185,6 +185,15 @@ def test_it_says_when_the_team_may_leave_how_far_and_what_it_waits_for(team, mon
     team.write_route((0, 300), (390, 300))
     team.live(1)
     assert team.last_said() == "the team is 300 m from its route" and len(team.booked) == 3
+
+
+def test_two_teams_with_one_file_do_not_replace_each_others_bookings(team):
+    keys = set()
+    for _ in range(3):
+        team.switch_on()
+        team.live(1)
+        keys.add(team.console._handheld._key)
+    assert len(keys) > 1
 
 
 def test_hedged_ground_is_shown_only_while_the_offices_readings_rule_a_gap_out(team):

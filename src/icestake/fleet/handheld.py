@@ -1,6 +1,7 @@
 """A team's handheld on a real radio. It follows its own receiver, books the team's way, and keeps its map fresh."""
 
 import math
+import secrets
 import select
 import time
 from collections.abc import Callable
@@ -241,7 +242,8 @@ class Console:
 
     def _listen(self, now_s: float, timer_s: float, heard: list[Frame], is_sure: bool) -> None:
         if not (handheld := self._handheld):
-            handheld = self._handheld = Handheld(self._told, *self._at, now_s)
+            told = replace(self._told, id=secrets.token_hex())  # it names the bookings, and teams share one file
+            handheld = self._handheld = Handheld(told, *self._at, now_s)
             handheld.book_disc(self._table.radius_m)
         handheld.move_to(*self._at)
         self._book(handheld)
