@@ -20,13 +20,35 @@ A wipe that also reset the clock looked like a survey's first boot, and so was e
 | other way out | why not |
 | --- | --- |
 | Bystanders give overheard readings back | Not built. It would reopen wipes of up to about three stakes across, and needs a new kind of repair. |
-| The office's word reopens the ground | Not built. No word of the office reaches a stake or a handheld except as bars. |
+| The office's word reopens the ground | Built later, as below. |
 
-**Cost.** After neighbouring stakes lose their disks together, handhelds show none of that ground until those stakes are planted again. The central map and the office have the earlier readings, and are not affected.
+## The exemptions
 
-**Two exemptions stay,** because there an empty disk has the inputs of ordinary use. In a survey's first hour it may be a host that was launched late.
-And a real stake without `head_start` is never told of its planting, so its first boot and a wipe are the same. Closing for good would close every such fleet, so it still waits a day. A real card is blank only after a crew has been at the stake.
+That first fix kept two, since there an empty disk has the inputs of ordinary use: a survey's first hour, for a host that is launched late, and a real stake without `head_start`, which was never told of its planting.
+[A second reading](../checking/a-second-reading-after-the-scheduler-and-the-sprint.md) turned the first into an unsafe map. A gap opened in round 33 and its district was wiped in round 45, and a handheld showed 202 m of it as clear until the run ended.
 
-**Not covered.** A blind stake that is wiped again alone is refilled with readings from after the first wipe, and takes them for its whole history. Its neighbours stay blind, so the ground opens only if each of them is wiped in turn.
+Nothing but a person can tell the two apart, so now a person does. **An empty disk counts as wiped unless it has the word that it is new.**
 
-**Tests:** `test_a_gap_that_opens_while_its_banks_have_lost_their_disks_is_not_shown_as_clear` and `test_such_a_gap_is_not_shown_as_clear_a_day_later_and_refilled_stakes_vouch_again`.
+| who | gives the word |
+| --- | --- |
+| a run | at each stake's first boot, as before |
+| a host | by being launched within 10 s of the start, or with `--planted` |
+| a crew | with `stake --planted`. That used to be refused unless it also earned a head start, and is now always taken |
+| nobody | for a stake that is on in the survey's first round, since no earlier life can have ranged |
+
+The word is kept on the disk, or a new stake that restarted before its first reading would pass for wiped.
+
+| rejected | why |
+| --- | --- |
+| `provision` puts the word on each card | A replacement is most easily made by copying that folder again, and it would then carry the word. |
+| Neighbours' readings prove an earlier life | They do so only at the rim of a wiped district, and not at all when a whole survey is wiped. |
+
+**A stake that was wiped again** was refilled by its blind neighbours, and took their short history for a whole one. A blind stake now says since when it is blind, in one record. A stake that has just been wiped judges its links by that time too.
+Stakes that were told that they are new do not listen to it. Otherwise one forgotten `--planted` would spread through everything that is planted after it.
+
+**Cost.** A blind stake's ground used to be closed for good. It is now clear but for its history, and [the office's file reopens it](the-office-reopens-rough-ice.md). That made the inherited bars and the marks of new disks needless, and with them went the race in which wiped stakes vouched before such a bar was drawn.
+A fleet whose crew forgets the word needs that file from the first day.
+
+**Left.** If the office never got a reading from before the wipe, it cannot see the gap either, and its file reopens that ground. That is the limit of a gap before a link's first range.
+
+**Tests:** `test_a_gap_whose_district_was_wiped_in_the_surveys_first_hour_is_not_shown_as_clear`, `test_a_gap_that_opens_while_its_banks_have_lost_their_disks_is_not_shown_as_clear`, and `tests/stake/integrity/test_amnesia.py`.

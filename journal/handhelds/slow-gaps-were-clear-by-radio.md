@@ -41,7 +41,7 @@ On two fresh seeds of each ice, with the 13 cm of noise that a link's first sure
 **The cost is very high,** and it falls on handhelds that carry the office's bars too. It was kept because a route over a gap is worse than a closed map. Ice that strains evenly loses nothing, at any strain.
 One stake's nine links cannot do what the central fit does with hundreds. The way back is the office's word that ground is *clear*: a stake would say that only creep is in doubt, and a handheld would show that ground where the office has lately ruled a gap out.
 
-**Left.**
+**Left,** and since [taken up](the-office-reopens-rough-ice.md):
 
 - The eight gaps in fields were not traced.
 - Steps are taken out of a link's change, or every replanted stake would close its ground for good. A gap that opens in steps is left to the search for those.

@@ -61,7 +61,7 @@ class Team:
     def now_s(self):
         return self.t_s + self.fast_s
 
-    def switch_on(self):
+    def switch_on(self, **keys):
         config, told = self.config, self.config.told
         sheet = replace(told.sheet, gps=replace(told.sheet.gps, interval_s=1.0))
         receiver = Receiver(self.ports["gps"], config._replace(told=replace(told, sheet=sheet)), self)
@@ -74,7 +74,7 @@ class Team:
             blank,
             self.paths,
             self.said.append,
-            MapTable(ground="-"),
+            MapTable(ground="-", **keys),
         )
 
     def tell(self, name, line):
@@ -194,6 +194,15 @@ def test_two_teams_with_one_file_do_not_replace_each_others_bookings(team):
         team.live(1)
         keys.add(team.console._handheld._key)
     assert len(keys) > 1
+
+
+@pytest.mark.parametrize("needs_office", [False, True])
+def test_from_the_third_day_it_asks_for_the_offices_file_and_can_be_set_to_need_it(team, needs_office):
+    team.switch_on(needs_office=needs_office)
+    assert team.live(2).clear.area and not team.warnings("office")
+    team.t_s += 2 * DAY_S
+    team.switch_on(needs_office=needs_office)
+    assert team.live(2).clear.is_empty == needs_office and team.warnings("no recent file from the office")
 
 
 def test_hedged_ground_is_shown_only_while_the_offices_readings_rule_a_gap_out(team):

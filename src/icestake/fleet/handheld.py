@@ -11,6 +11,7 @@ from functools import partial
 from pathlib import Path
 from typing import Self
 
+import numpy as np
 from pydantic import Field, model_validator
 
 from icestake.engines.device.clock import Clock
@@ -34,7 +35,7 @@ from icestake.fleet.proximity import RouteWatch, has_closed_near, nearby
 from icestake.fleet.saved_bars import KEPT_ROUNDS, SavedBars
 from icestake.fleet.timekeeper import Timekeeper
 from icestake.stake.hazard_map.handheld import MOST_RADIUS_M, RADIUS_M, Handheld, Waiting
-from icestake.stake.ports import Fix, Frame
+from icestake.stake.ports import DAY_S, Fix, Frame
 from icestake.world.document import Table, read_bytes, read_document
 from icestake.world.run_folder import refuse_own_file
 
@@ -44,6 +45,7 @@ WAKES = 4  # in a round, since the words for the nearest ground last under two
 PAGE_EVERY_S = 10.0  # an open page reloads itself after every wake, but no more often than this
 HELD_ROUNDS = 4  # what has waited so long in a port is of no use
 UNANSWERED_ROUNDS = 6
+LISTED_S = 2 * DAY_S  # an office needs so long to list a slow crevasse
 CAMP_S, CAMP_M = 7200.0, 100.0  # a handheld that moves so little in that time is draining stakes for nothing
 AREA_CHANGE = 0.25  # of the clear ground, that is worth another line
 _NO_FIX = "no GPS fix, so no hazard can be warned of"
@@ -56,6 +58,10 @@ class MapTable(Table):
     route: str = Field(default="route.gpx", min_length=1)
     speed_kmh: float = Field(default=30.0, gt=0, le=200)  # at which the route is booked
     radius_m: float = Field(default=RADIUS_M, gt=0, le=MOST_RADIUS_M)  # that is booked while there is no route
+    # Shows no ground at all without a recent file from the office, which finds a slow crevasse from 0.2 m and not 0.5.
+    # It is off so that an office that fails strands no team. Turn it on where people go on foot.
+    # See journal/handhelds/the-office-reopens-rough-ice.md.
+    needs_office: bool = False
 
 
 class HandheldFile(StakeFile):
@@ -282,7 +288,13 @@ class Console:
         age_s = self._clock.now_s() - now_s
         stamp = Stamp(unix_s=time.time() - age_s / speedup, speedup=speedup, every_s=self._told.round_s / speedup)
         live = self._blank.carried(now_s, sheet).model_copy(update={"t_s": now_s, "at": self._at, "stamp": stamp})
-        live = live.with_chart(self._handheld.chart(), now_s, self._at, sheet) if self._handheld else live.on_its_own()
+        if self._handheld:
+            chart = self._handheld.chart()
+            if self._table.needs_office and now_s > LISTED_S:
+                hedged_s = np.maximum(chart.until_s, chart.hedged_until_s)
+                chart = chart._replace(until_s=np.zeros_like(hedged_s), hedged_until_s=hedged_s)
+            live = live.with_chart(chart, now_s, self._at, sheet)
+        live = live.on_its_own()
         if not is_sure:
             live = live.model_copy(update={"clear": []})
         elif self._sure_s > KEPT_ROUNDS * self._told.round_s:
@@ -312,6 +324,10 @@ class Console:
         self._advice = key
         withheld = "some ground is clear but for its history, and is not shown" * bool(saved.withheld)
         self._warn("history", withheld, ": load a newer ground.json from the office")
+        is_stale = saved.t_s > max(LISTED_S, self._blank.ruled_out.until_s if self._blank.ruled_out else 0.0)
+        self._warn(
+            "office", "it has no recent file from the office" * is_stale, ": narrow, slow crevasses may not show"
+        )
         self._warn("unproven", UNPROVEN.removesuffix(".").replace("These", "these", 1) * saved.is_unproven)
         self._warn("route", *self._route.problem(ground), is_new=self._route.is_newly_cut)
         if not self._is_lost and has_closed_near(before, ground, *self._at):
