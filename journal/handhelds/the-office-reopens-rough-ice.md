@@ -36,8 +36,6 @@ It has the office's clear ground, and for each stake the time since which over h
 - **After the wipe.** My first design had one kind of doubt. A file from yesterday would then have reopened a district that was wiped this morning as its gap opened. So a word carries the time of its latest wipe.
   Withholding a wiped district for four days would have needed no byte on the air, but would close every fleet whose crew forgot `--planted` for as long.
 
-REOPENED
-
 ## What is left of R36
 
 By radio alone, a slow crevasse is clear until it is about 0.5 m wide, and the office lists some from 0.2 m. No limit on one link can close that: the last row above is at four errors, and doubts most ice within ten days.
