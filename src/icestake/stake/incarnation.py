@@ -10,7 +10,6 @@ from icestake.stake.gnss.station import STAMP_ROUNDS
 from icestake.stake.hazard_map.mapper import Mapper
 from icestake.stake.integrity.displacement import Move
 from icestake.stake.integrity.failure_detector import FailureDetector
-from icestake.stake.integrity.gaps.amnesia import new_disk_until_s
 from icestake.stake.integrity.last_move import keep_move
 from icestake.stake.integrity.severed_links import SeveredLinks
 from icestake.stake.ledger.capacity import means_of
@@ -94,12 +93,11 @@ class Incarnation:
         )
         if not model.replayed:
             relay.subscribe(anchors.disputes.flood, self._hear_disputes)
-        restarted_s = now_s if now_s >= FIRST_BOOT_ROUNDS * model.round_s else None
-        new_until_s = new_disk_until_s(disk, blank_s := restarted_s if ledger.evidence_s is None else None)
+        blank_s = now_s if ledger.evidence_s is None and now_s >= FIRST_BOOT_ROUNDS * model.round_s else None
         if clock.timer_s and not (move or ledger.recall(1)):  # it booted without readings, and at another time
             blank_s = now_s
         wipe = blank_s, config.just_planted or config.is_new
-        past = new_until_s, self._failure_detector.unheard, move is not None, *wipe
+        past = self._failure_detector.unheard, move is not None, *wipe
         self._mapper = Mapper(neighbours, alarms, budget, disk, model, seed, "map" not in without, *past)
         self._mapper.is_unproven = lambda: anchors.beacons.unproven() > 0
         relay.subscribe(self._mapper.sweeper.flood, self._mapper.sweeper.hear_bookings)

@@ -1,3 +1,5 @@
+import math
+
 import pytest
 
 from icestake.stake.integrity.gaps.amnesia import Amnesia
@@ -5,5 +7,5 @@ from icestake.stake.integrity.gaps.amnesia import Amnesia
 
 @pytest.fixture
 def vouching_after_wipes(monkeypatch):
-    """As real stakes that are told of no planting do a day later. Others close that ground, remembered bar or not."""
-    monkeypatch.setattr(Amnesia, "could_hide_gap", lambda *_: False)
+    """As if the office's file had reopened their ground, so that only a remembered crevasse can bar it."""
+    monkeypatch.setattr(Amnesia, "forgotten_s", lambda *_: -math.inf)

@@ -179,7 +179,7 @@ def restarted(tmp_path_factory):
 
     @cache
     def glacier(how):
-        with patch.object(Amnesia, "could_hide_gap", return_value=False):  # it would end just as the run does
+        with patch.object(Amnesia, "forgotten_s", return_value=-np.inf):  # as with the office's file
             return Glacier(folder(), 96, [surge, *RESTARTS[how]], speed=1, round_s=600)
 
     return glacier
@@ -249,7 +249,7 @@ def test_a_gap_stays_barred_for_new_handhelds_if_both_banks_and_all_their_neighb
 @pytest.fixture(scope="module")
 def closed_while_wiped(tmp_path_factory):
     faults = [move([3, 0], hour=1), crash(2, "empty", BANKS), move([-3, 0], hour=2.1)]
-    with patch.object(Amnesia, "could_hide_gap", return_value=False):  # as a day later
+    with patch.object(Amnesia, "forgotten_s", return_value=-np.inf):  # as with the office's file
         return Glacier(tmp_path_factory.mktemp("closed"), 6, faults, on_h=3)
 
 

@@ -45,14 +45,13 @@ class Mapper:
         model: Model,
         survey: int,
         is_on: bool = True,
-        new_disk_until_s: float = -math.inf,
         unheard: Callable[[], dict[int, float]] = dict,
         was_moved: bool = False,
         wiped_s: float | None = None,
         is_new: bool = False,
     ) -> None:
         self._neighbours, self._budget, self._model, self._survey = neighbours, budget, model, survey
-        self._is_on, self._new_disk_until_s, self._standing = is_on, new_disk_until_s, alarms.standing
+        self._is_on, self._standing = is_on, alarms.standing
         self._amnesia = Amnesia(neighbours, disk, wiped_s, is_new)
         self.vicinity = around = Vicinity(neighbours, model, unheard, Bearings(disk, Grid(model).cell_m, was_moved))
         self._own, self._sender = Standpoint(around, model), frames.Sender(budget, model, survey)
@@ -205,7 +204,7 @@ class Mapper:
             self._cracks.hear(now_s, body)
             self._witness.hear(now_s, body)
             self._amnesia.hear(body)
-            if now_s < self._new_disk_until_s:
+            if now_s < self._amnesia.reminded_until_s:
                 self._cracks.hear_reminders(now_s, body)
         elif kind == frames.CHECK:  # its sender needs to know which of the links that fail still carry frames
             self.is_check_asked = True

@@ -38,6 +38,7 @@ class Marks:
         self._open: dict[int, Disc] = {}  # its own links that it has barred as crevasses, by address
         self._mended: dict[int, tuple[Disc, float]] = {}  # those that it no longer does, and until when it says so
         self._rough: list[complex] = []
+        self._known = 0, False  # when those were found: how many peers had places, and whether any logs were unread
         self._looked_s = self.forgotten_s = -math.inf  # the second is the amnesia's, as of the last `discs`
 
     def doubt(self, now_s: float, discs: list[Disc]) -> None:
@@ -62,8 +63,10 @@ class Marks:
         self.forgotten_s = self._amnesia.forgotten_s(now_s)
         if self.forgotten_s > -math.inf:
             discs[ROUGH].append((here, RANGE_CELLS))
-        if now_s >= self._looked_s + ROUGH_ROUNDS * self._round_s and own.place is not None:
-            self._looked_s, self._rough = now_s, self._cracks.unexplained(self._vicinity.offsets(own.place))
+        offsets = self._vicinity.offsets(own.place)
+        known = len(offsets), self._cracks.has_past
+        if own.place is not None and (now_s >= self._looked_s + ROUGH_ROUNDS * self._round_s or known != self._known):
+            self._looked_s, self._known, self._rough = now_s, known, self._cracks.unexplained(offsets)
         discs[ROUGH] += [(here + apart / 2, MARGIN_CELLS) for apart in self._rough]
         return discs
 

@@ -6,12 +6,11 @@ histories are back, however long that takes. See journal/handhelds/a-wipe-hid-a-
 
 import contextlib
 import math
-import struct
 from collections.abc import Iterable
 
 from icestake.stake.integrity.gaps.records import blindness, blindness_in
 from icestake.stake.integrity.gaps.tears import FEWEST_TORN
-from icestake.stake.ledger.disk import Changes, Disk, DiskError, peer_of
+from icestake.stake.ledger.disk import Disk, DiskError, peer_of
 from icestake.stake.ledger.slot import Slot, store
 from icestake.stake.ports import DAY_S, Reading
 from icestake.stake.radio.neighbours import Neighbours
@@ -20,18 +19,6 @@ CROSSED_SHARE = 0.2  # of its links: a gap beside a stake crosses more, and in a
 NEW_DISK_S = DAY_S  # a link that begins so long after the stake's first new one is new, and not forgotten
 _NEVER = -math.inf
 _WIPE, _HEARD = Slot("amnesia until", "<d"), Slot("blind since", "<d")  # the first is `NEW_DISK_S` after the wipe
-_TIME = struct.Struct("<d")
-
-
-def new_disk_until_s(disk: Disk, blank_s: float | None, slot: str = "new until") -> float:
-    """Until when a stake marks its ground. `blank_s` is the time if it has just booted, late, with an empty disk."""
-    until_s = -math.inf if blank_s is None else blank_s + NEW_DISK_S
-    with contextlib.suppress(DiskError, struct.error):  # the ledger reports a failing disk
-        if blank_s is None:
-            (until_s,) = _TIME.unpack(disk.slot(slot))
-        else:
-            disk.commit(Changes(slots=[(slot, _TIME.pack(until_s))]))
-    return until_s
 
 
 class Amnesia:
@@ -42,6 +29,7 @@ class Amnesia:
         self._wiped_s = min(stored, default=(_NEVER,))[0] - NEW_DISK_S
         self._heard_s = min(_HEARD.load(disk), default=(math.inf,))[0]  # the oldest wipe that a neighbour is blind from
         self._first_s: dict[int, float] = {}  # of each link's readings, by address
+        self.reminded_until_s = max(self._wiped_s, _NEVER if blank_s is None else blank_s) + NEW_DISK_S  # of its gaps
         if is_new and not stored:
             self._keep(_NEVER, math.inf)
         elif blank_s is not None and stored != [(_NEVER,)]:
@@ -69,9 +57,6 @@ class Amnesia:
         if self._wiped_s > _NEVER and self._first_s and now_s >= self._begun_again(self._wiped_s)[1]:
             self._keep(_NEVER, math.inf)
         return _NEVER
-
-    def could_hide_gap(self, now_s: float) -> bool:
-        return self.forgotten_s(now_s) > _NEVER
 
     @property
     def _blind_since_s(self) -> float:

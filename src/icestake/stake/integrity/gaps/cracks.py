@@ -85,7 +85,7 @@ class CrackWatch:
         self.suspicions = suspicions
         self.slipped: set[int] = set()  # links that a crack seems to cross. They are barred, but raise no alarm
         self._parted: set[int] = set()  # those of them that all their growth shows, as of the last look
-        self._has_past = False  # the logs may hold readings that no look has seen
+        self.has_past = False  # the logs may hold readings that no look has seen
         self._warned_s = -math.inf  # until then
         self._look_s = self._voting_s = self.due_s = 0.0
 
@@ -112,7 +112,7 @@ class CrackWatch:
             address = peer_of(reading, self._neighbours.address)
             steps = history.steps if (history := self._histories.get(address)) else None
             if not self._add(address, reading) or not self._neighbours.round:  # or it is from an earlier life
-                self._has_past, self._look_s = True, min(self._look_s, now_s + SOON_ROUNDS * self._model.round_s)
+                self.has_past, self._look_s = True, min(self._look_s, now_s + SOON_ROUNDS * self._model.round_s)
             if history and history.steps is not steps:
                 self._voting_s = now_s + VOTING_ROUNDS * self._model.round_s
             is_news = now_s < self._voting_s or address in self._closed_m or address & TAG in self._reminded_m
@@ -122,9 +122,9 @@ class CrackWatch:
 
     def hurry(self, now_s: float) -> None:
         """Call it before ground is drawn. A small gap is judged by the neighbours' places, which may be new."""
-        if self._has_past:
+        if self.has_past:
             self._look_s = now_s
-        if self._has_past or any(history.steps for history in self._histories.values()):
+        if self.has_past or any(history.steps for history in self._histories.values()):
             self.due_s = now_s
 
     def gaps(self, most: int) -> bytes:
@@ -190,14 +190,14 @@ class CrackWatch:
         found, self._told_m = self._told_m, {}
         found, suspected = self._still_open() | found, set(self._suspected)
         if now_s >= self._look_s:
-            if 2 * len(offsets) > len(peers) and self._has_past:
+            if 2 * len(offsets) > len(peers) and self.has_past:
                 found |= self._look_back(now_s, offsets, least)
             found = self._widening(offsets, least, now_s < self._warned_s) | found
             found = {each: from_m for each, from_m in found.items() if not self._has_stepped_back(each, from_m)}
             self._suspected = self._breaking(offsets, least, now_s < self._warned_s)
             found = self._agreed(now_s) | found
             self._parted = self._wide_apart(offsets)
-            self._look_s = now_s + (SOON_ROUNDS * self._model.round_s if self._has_past else LOOK_S)
+            self._look_s = now_s + (SOON_ROUNDS * self._model.round_s if self.has_past else LOOK_S)
         torn, moves = tears.torn(self._histories, offsets, self._neighbours, self._model, now_s)
         before = set(self._closed_m)
         self._excuse(now_s, found, torn, moves)
@@ -373,7 +373,7 @@ class CrackWatch:
         except DiskError:  # the ledger reports a failing disk
             return found
         past = sorted((each for each in entries if not each.is_copy(own)), key=lambda each: each.reading.t_s)
-        self._histories, self._has_past = {}, False
+        self._histories, self.has_past = {}, False
         for _, batch in groupby(past, lambda each: each.reading.t_s // LOOK_S):
             for entry in batch:
                 self._add(entry.peer, entry.reading)
