@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 from icestake.engines.sim import run_sim
 from icestake.stake.ports import DAY_S, Reading, address
 from icestake.stake.uplink import record
-from icestake.stake.uplink.parcels import Audit, code_of, shortfall_of
+from icestake.stake.uplink.parcels import Audit, code_of, pack_readings, shortfall_of, unpack_readings
 from icestake.stake.uplink.record import TAG_BITS, Record
 from icestake.world.scenario import load_scenario
 from tests.office.desk import READINGS, A, B, values
@@ -47,6 +47,14 @@ def test_any_bytes_are_a_record_or_are_refused(body):
         assert all(each.a == A for each in record.resolve(packed([])[0][:15] + body, record.by_tag(PEERS)))
     except (ValueError, record.UnknownStakeError):
         return
+
+
+@given(st.sets(st.tuples(st.integers(1, 3), st.integers(4, 9), st.integers(0, 10**8))), st.integers(30, 200))
+def test_readings_come_back_exactly_from_parcels_of_any_size(names, most_bytes):
+    taken = [Reading(a, b, float(t_s), t_s % 9000 / 100) for a, b, t_s in names]
+    whole = list(pack_readings(taken, most_bytes))
+    assert all(len(each) <= most_bytes for each in whole)
+    assert sorted(reading for each in whole for reading in unpack_readings(each)) == sorted(taken)
 
 
 def test_a_days_normal_points_on_six_links_take_under_65_bytes():

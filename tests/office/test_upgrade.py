@@ -21,9 +21,7 @@ def test_they_open_whole_and_give_the_same_rows_as_then(tmp_path, release):
         for table in "acks", "collected", "alarms", "estimates":
             then = rows_of(kept / "office", table)
             now = [{name: row[name] for name in then[0]} for row in rows_of(out, table)]
-            if (
-                release == "0.9.0" and out.name == "new" and "reading" in then[0]
-            ):  # a reading that it has no row of yet gets today's id
+            if out.name == "new" and "reading" in then[0]:  # a reading that it has no row of yet gets today's id
                 then = [row | {"reading": f"{row['reading']}@{row['range_m']}"} for row in then]
             assert now == then
         assert (route(out, 0.5, 2.5, "--at", "119m"), route(out, 0.5, 2.5)) == (0, 1)

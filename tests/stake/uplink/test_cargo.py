@@ -1,14 +1,19 @@
 """Carriers in ranks, each of which has the rank before it for its parents. The first is one gateway."""
 
 import random
+import zlib
 from collections import Counter
 
 import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
 
 from icestake.stake.model import model_of
 from icestake.stake.ports import DataSheet, Frame
+from icestake.stake.radio import wire
 from icestake.stake.radio.budget import Budget
-from icestake.stake.uplink.cargo import MOST_BYTES, Carrier
+from icestake.stake.radio.demands import Priority
+from icestake.stake.uplink.cargo import MARK, MOST_BYTES, Carrier
 from icestake.stake.uplink.parcels import code_of
 
 MODEL = model_of(DataSheet(), (0.0, 0.0, 1000.0, 1000.0), 60.0)
@@ -91,3 +96,39 @@ def test_a_backlog_waits_at_its_origins_and_an_urgent_parcel_passes_it():
     assert parcel(1000) in net.arrived and len(net.arrived) < 70
     net.run(300)
     assert len(net.arrived) == 101
+
+
+@settings(deadline=None)
+@given(st.lists(st.tuples(st.binary(min_size=2, max_size=2), st.lists(st.tuples(st.integers(0, 7), st.binary())))))
+def test_junk_behind_a_sound_checksum_does_not_stop_a_carrier(junk):
+    net = Ranks(1, 1, loss=0)
+    for numbers, sections in junk:
+        data = MARK + b"\0\0\0\1\0\0" + numbers + b"".join(wire.section(kind, body[:255]) for kind, body in sections)
+        net.inbox[1].append(Frame(0.0, data + zlib.crc32(data, 7).to_bytes(4, "little")))
+        net.run(1)
+    net.carriers[1].post(parcel(1), is_urgent=True)
+    net.run(120)
+    assert parcel(1) in net.arrived
+
+
+def test_a_flood_of_urgent_parcels_lets_the_survey_save_up_for_a_frame():
+    net = Ranks(1, 1, loss=0)
+    net.run(10)
+    budget = net.budgets[1]
+    budget.spend(budget.available)
+    budget.agenda.post_bytes(Priority.SURVEY, MODEL.sheet.radio.max_frame_bytes)
+    for number in range(100):
+        net.carriers[1].post(parcel(number, 32), is_urgent=True)
+    net.run(3)
+    budget.refill(60.0 * net.round)
+    assert budget.available >= MODEL.sheet.radio.max_frame_bytes
+
+
+def test_cargo_gets_its_share_of_a_busy_mesh_that_wants_every_byte():
+    net = Ranks(1, 1, loss=0)
+    net.run(10)
+    net.budgets[1].agenda.post_bytes(Priority.SURVEY, MODEL.sheet.radio.max_frame_bytes)
+    net.budgets[1].agenda.post_bytes(Priority.SETTLING, int(net.budgets[1].depth))
+    net.carriers[1].post(parcel(1))
+    net.run(30)
+    assert parcel(1) in net.arrived
