@@ -11,6 +11,7 @@ from collections import Counter, deque
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from enum import IntEnum
+from itertools import accumulate
 
 from icestake.stake.model import Model
 from icestake.stake.ports import Frame, Pattern
@@ -135,6 +136,10 @@ class Carrier:
     def holds(self, parcel: bytes) -> bool:
         return parcel in self._held
 
+    def is_unanswered(self, parents: Sequence[int]) -> bool:
+        """Whether each of these has been tried in vain, as over a link that carries one way."""
+        return all(self._parents.get(_name_of(each), _Parent()).unanswered >= PATIENCE for each in parents)
+
     def withdraw(self, parcel: bytes) -> None:
         self._held.pop(parcel, None)
 
@@ -153,9 +158,14 @@ class Carrier:
         self._releases.update(dict.fromkeys(readings, RELEASES))
 
     def speak(self, parents: Sequence[int], is_sink: bool) -> list[bytes]:
-        """The frames to send, which are paid for. `parents` are numbers, the best first."""
+        """The frames to send, which are paid for. `parents` are numbers, the best first.
+
+        One that is no longer among them still gets the repeats, since it may have taken those parcels.
+        """
         self._is_sink = is_sink
-        self._parents = {name: self._parents.get(name, _Parent()) for name in map(_name_of, parents)}
+        tried = {each.to for each in self._held.values()} - set(names := list(map(_name_of, parents)))
+        names += [name for name, each in self._parents.items() if name in tried and each.unanswered < PATIENCE]
+        self._parents = {name: self._parents.get(name, _Parent()) for name in names}
         if is_sink:
             self.arrived += self._held
             self._held = {}
@@ -180,6 +190,8 @@ class Carrier:
                 is_hurried = kind == _Kind.URGENT or self._are_wakes_cheap
                 if self._trail.note(parcels.code_of(body), sender, self._now_s, is_hurried):
                     self.post(body, kind == _Kind.URGENT)
+            elif kind <= _Kind.ROUTINE and parent and to != self._name:  # which answers for any copy that is still here
+                self._pass(body, sender)
             elif kind == _Kind.ANSWERS:
                 self._take_answers(sender, _split(body, _ANSWER_BYTES))
             elif kind in _RECEIPT_BYTES:
@@ -195,7 +207,16 @@ class Carrier:
             self._flights.remove(flight)
             self._parents.get(sender, _Parent()).unanswered = 0
             for parcel in flight[2]:
-                self.withdraw(parcel)
+                self._pass(parcel, sender)
+
+    def _pass(self, parcel: bytes, taker: bytes) -> None:
+        if self._held.pop(parcel, None):
+            self._trail.note_passed(parcels.code_of(parcel), taker)
+
+    @property
+    def _first(self) -> dict[bytes, _Held]:
+        """While any is urgent the others wait, or they would take the bytes for its repeat."""
+        return {parcel: each for parcel, each in self._held.items() if each.is_urgent} or self._held
 
     @property
     def _is_loaded(self) -> bool:
@@ -205,20 +226,19 @@ class Carrier:
     @property
     def _routine_s(self) -> float:
         """When it has that much to send."""
-        dues_s = [each.due_s for each in self._held.values()] if self._parents and self._is_loaded else []
+        dues_s = [each.due_s for each in self._first.values()] if self._parents and self._is_loaded else []
         if len(self._trail.owed) * parcels.CODE_BYTES >= self.parcel_bytes:
             dues_s.append(sorted(each.due_s for each in self._trail.owed.values())[len(self._trail.owed) // 2])
         return min(dues_s, default=math.inf)
 
     def _offered(self) -> tuple[bytes, _Sections]:
-        """A parent, and the parcels that it may be sent now: the urgent ones first, and then the oldest.
+        """A parent, and the parcels that it may be sent now: the oldest first.
 
         A repeat goes to the same parent. New cargo goes to the emptiest, which spreads the load near a gateway.
         """
-        due = [(parcel, each) for parcel, each in self._held.items() if each.due_s <= self._now_s]
+        due = [(parcel, each) for parcel, each in self._first.items() if each.due_s <= self._now_s]
         if not (due and self._parents):
             return _NOBODY, []
-        due.sort(key=lambda pair: not pair[1].is_urgent)
         since_s, tried = self._now_s - FULL_ROUNDS * self._round_s, {each.to for _, each in due}
         loads = {name: each.load_bytes * (each.heard_s > since_s) for name, each in self._parents.items()}
         failures = {name: each.unanswered // PATIENCE for name, each in self._parents.items()}
@@ -240,42 +260,42 @@ class Carrier:
         ]
         return sections + [(_Kind.RELEASE, each) for each in self._releases if self._now_s >= self._release_s]
 
-    def _wants(self, is_first: bool = True) -> tuple[bytes, _Sections, _Sections]:
-        """The addressee; what is pressing; and the rest."""
+    def _demand(self, is_first: bool = True) -> tuple[bytes, _Sections, Demand | None]:
+        """Asks for the bytes of a frame that is worth its framing, or a busy mesh would take every one.
+
+        Returns its addressee, all that waits for it, and the demand.
+        """
+        if not (self._held or self._answers or self._trail.owed or self._releases):
+            self._budget.agenda.post("cargo", None)
+            return _NOBODY, [], None
         to, cargo = self._offered()
         answers = b"".join(self._answers)[: self.parcel_bytes // _ANSWER_BYTES * _ANSWER_BYTES] if is_first else b""
         pressing: _Sections = [(_Kind.ANSWERS, answers)] if answers else []
         pressing += [each for each in cargo if each[0] == _Kind.URGENT]
-        return to, pressing, self._notices() + [each for each in cargo if each[0] != _Kind.URGENT]
-
-    def _least_bytes(self, sections: _Sections) -> int:
-        """Of a frame that is worth sending for these."""
-        size_bytes = sum(wire.SECTION_BYTES + len(body) for _, body in sections)
-        return self._frame_cost + min(size_bytes, wire.SECTION_BYTES + self.parcel_bytes) if sections else 0
-
-    def _demand(self) -> None:
-        """The bytes of its next frame, or a busy mesh would take every one."""
-        is_idle = not (self._held or self._answers or self._trail.owed or self._releases)
-        _, pressing, rest = (b"", [], []) if is_idle else self._wants()
-        size_bytes, priority = self._least_bytes(pressing or rest), Priority.REPORT if pressing else Priority.BULK
-        self._budget.agenda.post("cargo", Demand(Action.SEND, priority, size_bytes=size_bytes) if size_bytes else None)
+        waiting = pressing + self._notices() + [each for each in cargo if each[0] != _Kind.URGENT]
+        size_bytes = sum(wire.SECTION_BYTES + len(body) for _, body in waiting)
+        size_bytes = self._frame_cost + min(size_bytes, wire.SECTION_BYTES + self.parcel_bytes)
+        demand = Demand(Action.SEND, Priority.REPORT if pressing else Priority.BULK, size_bytes=size_bytes)
+        self._budget.agenda.post("cargo", demand if waiting else None)
+        return to, waiting, demand if waiting else None
 
     def _next_frame(self, is_first: bool) -> bytes | None:
-        if not (self._held or self._answers or self._trail.owed or self._releases):
+        """A new answer goes as soon as it can be paid for. Its repeat only rides along, except at a gateway."""
+        to, waiting, demand = self._demand(is_first)
+        if not demand:
             return None
-        to, pressing, rest = self._wants(is_first)
-        self._budget.agenda.post("cargo", None)
         sections: _Sections = []
-        for priority, offered in (Priority.REPORT, pressing), (Priority.BULK, rest):
-            limit_bytes = self._budget.limit(priority)
-            if limit_bytes >= self._least_bytes(offered) or sections or priority is Priority.REPORT:
-                _fill(sections, offered, min(limit_bytes - self._frame_cost, self._room))
-        is_repeat = [kind for kind, _ in sections] == [_Kind.ANSWERS] and max(self._answers.values()) == 1
-        if is_repeat and not self._is_sink:  # an answer's second sending only rides along
+        limit_bytes = self._budget.limit(demand.priority)
+        is_answer_due = is_first and max(self._answers.values(), default=0) > (not self._is_sink)
+        if is_answer_due or (limit_bytes >= demand.size_bytes and waiting[-1][0] != _Kind.ANSWERS):
+            sections = _fitting(waiting, min(limit_bytes - self._frame_cost, self._room))
+        elif waiting[-1][0] == _Kind.ANSWERS:
             self._answers.clear()
-        elif sections:
-            return self._send(to, sections)
-        return None
+        if not sections:
+            return None
+        frame = self._send(to, sections)
+        self._budget.spend(len(frame) - _FRAMING_BYTES + self._frame_cost, demand.priority)
+        return frame
 
     def _send(self, to: bytes, sections: _Sections) -> bytes:
         """Makes the frame, and notes all that is in it as sent."""
@@ -296,7 +316,6 @@ class Carrier:
         data = _HEADER.pack(MARK, self._name, to, self._serial | _HURRY * is_hurried, load)
         data += b"".join(wire.section(*each) for each in sections)
         frame = data + zlib.crc32(data, self._seed).to_bytes(_CHECKSUM_BYTES, "little")
-        self._budget.spend(len(frame) - _FRAMING_BYTES + self._frame_cost, Priority.REPORT)
         if cargo:
             self._note_flight(to, frame[-_ANSWER_BYTES:], cargo, HURRIED_ROUNDS if is_hurried else LEISURE_ROUNDS)
         for receipt in receipts:
@@ -312,7 +331,7 @@ class Carrier:
 
     def _note_flight(self, to: bytes, answer: bytes, cargo: list[bytes], wait_rounds: float) -> None:
         parent = self._parents[to]
-        wait_rounds *= 1 << min(parent.unanswered // PATIENCE, MOST_DOUBLINGS)
+        wait_rounds *= 1 << min(parent.unanswered // PATIENCE, 1 if self._held[cargo[0]].is_urgent else MOST_DOUBLINGS)
         parent.unanswered += any(self._held[each].to == to for each in cargo)
         parent.load_bytes += sum(map(len, cargo))
         self._flights.append((to, answer, cargo))
@@ -328,10 +347,6 @@ def _split(body: bytes, size: int) -> list[bytes]:
     return [body[at : at + size] for at in range(0, len(body) - size + 1, size)]
 
 
-def _fill(sections: _Sections, offered: _Sections, room: int) -> None:
-    """Adds from the front, up to the first that does not fit. Small parcels thus never starve a large one."""
-    room -= sum(wire.SECTION_BYTES + len(body) for _, body in sections)
-    for section in offered:
-        if (room := room - wire.SECTION_BYTES - len(section[1])) < 0:
-            break
-        sections.append(section)
+def _fitting(offered: _Sections, room: int) -> _Sections:
+    """From the front, up to the first that does not fit. Small parcels thus never starve a large one."""
+    return offered[: sum(size <= room for size in accumulate(wire.SECTION_BYTES + len(body) for _, body in offered))]

@@ -31,21 +31,24 @@ class Trail:
         self.owed: dict[bytes, _Owed] = {}  # by receipt
         self._round_s = round_s
         self._came_from: dict[bytes, tuple[bytes, bool]] = {}  # by a parcel's name; and whether it was hurried
-        self._recent: dict[bytes, tuple[float, set[bytes]]] = {}  # when each first came, and all who brought it
+        self._recent: dict[bytes, tuple[float, bytes]] = {}  # when each came, and who has taken it since
         self._stranded: dict[bytes, bytes] = {}  # receipts that wait for a stake to be heard again
 
     def note(self, code: bytes, sender: bytes, now_s: float, is_hurried: bool) -> bool:
-        """Takes a parcel's arrival. False if that stake has brought it lately, and so has missed the answer."""
+        """Takes a parcel's arrival. False if it has come lately, unless it is back from the stake that took it."""
         name = code[:NAME_BYTES]
-        came_s, senders = self._recent.get(name, (math.inf, set()))
-        if abs(now_s - came_s) >= REPEAT_ROUNDS * self._round_s:
-            self._recent[name] = _, senders = now_s, set()
+        came_s, taker = self._recent.get(name, (math.inf, b""))
+        if is_new := abs(now_s - came_s) >= REPEAT_ROUNDS * self._round_s:
             self._came_from[name] = sender, is_hurried
-        is_new = sender not in senders
-        senders.add(sender)
+        if is_new or sender == taker:
+            self._recent[name] = now_s, b""
         _bound(self._recent, MOST_RECENT)
         _bound(self._came_from, MOST_PARCELS)
-        return is_new
+        return is_new or sender == taker
+
+    def note_passed(self, code: bytes, taker: bytes) -> None:
+        if recent := self._recent.get(name := code[:NAME_BYTES]):
+            self._recent[name] = recent[0], taker
 
     def hear(self, sender: bytes) -> None:
         for receipt in [receipt for receipt, to in self._stranded.items() if to == sender]:
