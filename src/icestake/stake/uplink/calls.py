@@ -6,7 +6,6 @@ reaches.
 """
 
 import struct
-from collections import Counter
 from typing import NamedTuple
 
 from icestake.stake.flood.flood import Flood, Topic
@@ -14,8 +13,10 @@ from icestake.stake.radio.demands import Priority
 from icestake.stake.uplink.periods import CALL_SWEEPS, period_s
 
 SECTION, NUMBER_BYTES = 0x40, 3
-MOST_HOPS, MOST_PARENTS = 254, 6
-FIRST_SWEEPS = 6  # of the survey, each of which has a call, since stakes are still starting
+MOST_HOPS, MOST_NEIGHBOURS = 254, 12
+DETOUR_HOPS, HEARD_SWEEPS = 2, 2.5  # a longer way is a new one; and a neighbour is forgotten if it is not heard for so long
+FEW_NEIGHBOURS = 6  # with fewer, one lost frame could stop a call, so it is said twice
+FIRST_SWEEPS = 3  # of the survey, each of which has a call, since stakes are still starting
 KEPT_SWEEPS = 4 * CALL_SWEEPS + 1  # a stake that hears no call for so long stops sweeping
 _CALL = struct.Struct(f"<BB{NUMBER_BYTES}s")
 
@@ -38,15 +39,21 @@ class Call(NamedTuple):
         return _CALL.pack(self.version % 256, self.distance, self.sender.to_bytes(NUMBER_BYTES, "little"))
 
 
+class _Neighbour(NamedTuple):
+    distance: int
+    heard: float  # how often, lately
+    t_s: float
+
+
 class Calls:
     def __init__(self, number: int, round_s: float) -> None:
         self._number, self._period_s = number, period_s(round_s)
         topic = Topic(SECTION, KEPT_SWEEPS * self._period_s / round_s, 0, repeats=1, priority=Priority.ALARM)
         self.flood = Flood[Call](topic._replace(is_serial=True), None)
         self._own: Call | None = None  # as it passed the newest call on
-        self._heard_s = 0.0  # the wake in which that first came
-        self._nearer: dict[int, int] = {}  # the distances of such neighbours since then, by their numbers
-        self._heard = Counter[int]()  # how often each was heard lately
+        self._now_s = self._called_s = 0.0  # of this wake, and of the one in which that call first came
+        self._neighbours: dict[int, _Neighbour] = {}  # the nearest, by their numbers
+        self._called = 0  # the distance by that call alone
         self.is_gateway = False  # with an uplink that works, so it heeds no other
 
     @property
@@ -57,20 +64,25 @@ class Calls:
     @property
     def parents(self) -> list[int]:
         """The numbers of the neighbours that are nearer. Those that are heard most often come first."""
-        nearer = [each for each, distance in self._nearer.items() if distance < (self.distance or 0)]
-        return sorted(nearer, key=lambda each: -self._heard[each])[:MOST_PARENTS]
+        return self._nearer_than(self.distance or 0)
+
+    @property
+    def companions(self) -> list[int]:
+        """Likewise those that are as far, which may know another way."""
+        return [each for each in self._nearer_than((self.distance or -1) + 1) if each not in self.parents]
 
     def meet(self, number: int, distance: int) -> None:
         """Takes the distance that a neighbour was heard to have."""
-        if self._own and distance < self._own.distance and len(self._nearer) < 4 * MOST_PARENTS:
-            self._nearer[number] = distance
-            self._heard[number] += 1
-        else:
-            self._nearer.pop(number, None)
+        _, heard, _ = self._neighbours.pop(number, (0, 0, 0))
+        if self._own:
+            self._neighbours[number] = _Neighbour(distance, heard + 1, self._now_s)
+            if len(self._neighbours) > MOST_NEIGHBOURS:
+                del self._neighbours[max(self._neighbours, key=lambda each: self._neighbours[each].distance)]
 
     def review(self, now_s: float) -> None:
+        self._now_s = now_s
         if self._own and not -1 <= now_s // self._period_s - self._own.version <= KEPT_SWEEPS:
-            self._own, self._nearer = None, {}
+            self._own, self._neighbours = None, {}
             self.flood.forget(None)
 
     def call(self, mesh_s: float, has_uplink: bool) -> None:
@@ -80,7 +92,7 @@ class Calls:
         if not has_uplink and sweep - version < CALL_SWEEPS - 1:
             return
         if version >= 0 and (not self._own or version > self._own.version):
-            self._own, self._nearer = Call(version, 0, self._number), {}
+            self._own, self._neighbours = Call(version, 0, self._number), {}
             self.flood.take(self._own, is_own=True)
 
     def hear(self, body: bytes, now_s: float) -> None:
@@ -93,10 +105,31 @@ class Calls:
         if newest - call.version > KEPT_SWEEPS or distance >= MOST_HOPS or (own and call.version < own.version):
             return
         if not own or call.version > own.version:
-            self._heard = Counter({each: count // 2 for each, count in self._heard.items() if count > 1})
-            self._nearer, self._heard_s, own = {}, now_s, call
-        elif call.distance < own.distance and now_s == self._heard_s:  # later, its children have its word
+            self._called_s, own = now_s, call._replace(distance=self._kept(call.distance))
+        elif call.distance < own.distance and now_s == self._called_s:  # later, its children have its word
             own = call
         self._own = own
         self.meet(int.from_bytes(sender, "little"), distance)
+        self.flood.topic = self.flood.topic._replace(repeats=int(len(self._neighbours) < FEW_NEIGHBOURS))
         self.flood.take(own)
+
+    def mend(self) -> None:
+        """Once a sweep. A stake whose parents have fallen silent goes by its other neighbours. Gateways say no words."""
+        since_s, own = self._now_s - HEARD_SWEEPS * self._period_s, self._own
+        self._neighbours = {
+            number: each._replace(heard=0.8 * each.heard) for number, each in self._neighbours.items() if each.t_s > since_s or not each.distance
+        }
+        if own and own.distance and self._neighbours and not self.parents:
+            distance = min(each.distance for each in self._neighbours.values()) + 1
+            self._own = own._replace(distance=min(distance, self._called + DETOUR_HOPS, MOST_HOPS))
+
+    def _kept(self, called: int) -> int:
+        """A call that has missed the shortest way changes no distance while parents are heard, or cargo would wander."""
+        self._called, own = called, self.distance or called
+        if abs(called - own) > DETOUR_HOPS:
+            self._neighbours = {}
+        return min(own, called) if self.parents else called
+
+    def _nearer_than(self, distance: int) -> list[int]:
+        nearer = [number for number, each in self._neighbours.items() if each.distance < distance]
+        return sorted(nearer, key=lambda each: (self._neighbours[each].distance, -self._neighbours[each].heard))

@@ -104,7 +104,10 @@ class Reporter:
                 self._shipper.hurry(list(self._account.readings))
             sent = self._sweep(output) if (is_turn := sweeper.is_due) else []
             self._shipper.step(now_s, ledger, self._fill, self.charge, self._voucher.has_gone_ahead(now_s))
-            sent += carrier.speak(calls.parents, not calls.distance) if is_heard or is_turn else []
+            if is_heard or is_turn:
+                parents = calls.parents
+                parents += calls.companions if carrier.is_unanswered(parents) else []
+                sent += carrier.speak(parents, not calls.distance)
         sweeper.plan(calls.distance, len(calls.parents), neighbours.listens, neighbours.crowded)
         arrived = self._take_arrived() if self._is_gateway else ()
         return output._replace(payloads=[*output.payloads, *sent], parcels=arrived) if sent or arrived else output
@@ -154,9 +157,10 @@ class Reporter:
     def _sweep(self, output: Output) -> list[bytes]:
         """A gateway's sweeps and their receipts also show both ends that its uplink works."""
         label = self._voucher.label(self._now_s, output.estimate, self._sweeper.left_s)
-        if self._calls.distance:
+        if distance := self._calls.distance:
+            self._calls.mend()
             self._arrived += [words.pack(Swept(self._now_s, True, {}))] * self._is_gateway
-            return self._sweeper.speak(label, self._calls.distance)
+            return self._sweeper.speak(label, distance)
         self._arrived.append(words.pack(Swept(self._now_s, True, self._sweeper.gather(label))))
         return []
 
