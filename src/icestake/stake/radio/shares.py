@@ -28,7 +28,7 @@ class Share(NamedTuple):
 
 
 # journal/radio/one-table-of-priorities.md has the measurements behind these.
-SHARES = Share(0.65, 0.4, None), Share(0.24, 0.5, 0.1), Share(0.35, 0.4, 0.1)
+SHARES = Share(0.65, 0.4, None), Share(0.35, 0.5, 0.1), Share(0.35, 0.4, 0.1)
 PAYERS = {  # nothing is spent at the other priorities, whose demands only hold lower ones back
     Priority.RECANT: Service.SURVEY,
     Priority.APPOINTMENT: Service.SURVEY,

@@ -14,7 +14,10 @@ from icestake.stake.uplink.periods import CALL_SWEEPS, period_s
 
 SECTION, NUMBER_BYTES = 0x40, 3
 MOST_HOPS, MOST_NEIGHBOURS = 254, 12
-DETOUR_HOPS, HEARD_SWEEPS = 2, 2.5  # a longer way is a new one; and a neighbour is forgotten if it is not heard for so long
+DETOUR_HOPS, HEARD_SWEEPS = (
+    2,
+    2.5,
+)  # a longer way is a new one; and a neighbour is forgotten if it is not heard for so long
 FEW_NEIGHBOURS = 6  # with fewer, one lost frame could stop a call, so it is said twice
 FIRST_SWEEPS = 3  # of the survey, each of which has a call, since stakes are still starting
 KEPT_SWEEPS = 4 * CALL_SWEEPS + 1  # a stake that hears no call for so long stops sweeping
@@ -117,7 +120,9 @@ class Calls:
         """Once a sweep. A stake whose parents have fallen silent goes by its other neighbours. Gateways say no words."""
         since_s, own = self._now_s - HEARD_SWEEPS * self._period_s, self._own
         self._neighbours = {
-            number: each._replace(heard=0.8 * each.heard) for number, each in self._neighbours.items() if each.t_s > since_s or not each.distance
+            number: each._replace(heard=0.8 * each.heard)
+            for number, each in self._neighbours.items()
+            if each.t_s > since_s or not each.distance
         }
         if own and own.distance and self._neighbours and not self.parents:
             distance = min(each.distance for each in self._neighbours.values()) + 1

@@ -18,6 +18,7 @@ MEETING = "sweep"
 FEW_PARENTS, SHORT_BYTES = 3, 100  # with fewer, it speaks early in its hop's time, and sends a short word twice
 CROWD_S = 150.0  # over which a crowd's listeners spread their bits, ahead of their backbone
 MOST_HEARD, LEAST_BYTES = 512, 24
+SAVING = 3  # it saves up for its word in the middle third of a period
 GROWTH = 1.5  # it keeps bytes for a word so much longer than the last
 
 
@@ -79,7 +80,7 @@ class Sweeper:
         size_bytes = sum(overhead_bytes + len(each) for each in frames)
         copies = 1 + (self._is_thin and size_bytes <= SHORT_BYTES)
         self._size_bytes = max(copies * size_bytes, (self._size_bytes + size_bytes) // 2)
-        budget.agenda.post_bytes(Priority.ALARM, 0)
+        budget.agenda.post_bytes(Priority.ALARM, copies * size_bytes)  # a share reserves only what is demanded
         if (paid_bytes := budget.limit(Priority.ALARM)) < size_bytes:
             frames = words.frames(*told, min(max(paid_bytes - overhead_bytes, LEAST_BYTES), self._most_bytes))
         if frames and not any(each.is_alarmed for each in told[0]):
@@ -101,9 +102,8 @@ class Sweeper:
             self._draw_turn(distance, is_crowded)
         listen = self._after, Window(self._from_s, self._turn_s - self._from_s)
         agenda.meet(MEETING, Meeting(self._turn_s, listen))
-        agenda.post_bytes(
-            Priority.ALARM, int(min(GROWTH * self._size_bytes, self._budget.depth / 2)) if distance else 0
-        )
+        saved = min(max(SAVING * (1 - (self._turn_s - agenda.mesh_s) / sweep.period_s) - 1, 0.0), 1.0) * (distance > 0)
+        agenda.post_bytes(Priority.ALARM, int(saved * min(GROWTH * self._size_bytes, self._budget.depth / 2)))
 
     def _draw_turn(self, distance: int, is_crowded: bool) -> None:
         """A stake with many parents speaks late, and so carries the bits of those beside it that have few."""
