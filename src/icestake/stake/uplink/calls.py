@@ -14,10 +14,8 @@ from icestake.stake.uplink.periods import CALL_SWEEPS, period_s
 
 SECTION, NUMBER_BYTES = 0x40, 3
 MOST_HOPS, MOST_NEIGHBOURS = 254, 12
-DETOUR_HOPS, HEARD_SWEEPS = (
-    2,
-    2.5,
-)  # a longer way is a new one; and a neighbour is forgotten if it is not heard for so long
+DETOUR_HOPS = 2  # a way that differs by more leads to another gateway, or round a storm
+MOST_MISSED = 3
 FEW_NEIGHBOURS = 6  # with fewer, one lost frame could stop a call, so it is said twice
 FIRST_SWEEPS = 3  # of the survey, each of which has a call, since stakes are still starting
 KEPT_SWEEPS = 4 * CALL_SWEEPS + 1  # a stake that hears no call for so long stops sweeping
@@ -45,7 +43,7 @@ class Call(NamedTuple):
 class _Neighbour(NamedTuple):
     distance: int
     heard: float  # how often, lately
-    t_s: float
+    missed: int  # the sweeps in which it was listened for since
 
 
 class Calls:
@@ -54,7 +52,8 @@ class Calls:
         topic = Topic(SECTION, KEPT_SWEEPS * self._period_s / round_s, 0, repeats=1, priority=Priority.ALARM)
         self.flood = Flood[Call](topic._replace(is_serial=True), None)
         self._own: Call | None = None  # as it passed the newest call on
-        self._now_s = self._called_s = 0.0  # of this wake, and of the one in which that call first came
+        self._called_s = 0.0  # the wake in which that first came
+        self._turns = number
         self._neighbours: dict[int, _Neighbour] = {}  # the nearest, by their numbers
         self._called = 0  # the distance by that call alone
         self.is_gateway = False  # with an uplink that works, so it heeds no other
@@ -78,12 +77,11 @@ class Calls:
         """Takes the distance that a neighbour was heard to have."""
         _, heard, _ = self._neighbours.pop(number, (0, 0, 0))
         if self._own:
-            self._neighbours[number] = _Neighbour(distance, heard + 1, self._now_s)
+            self._neighbours[number] = _Neighbour(distance, heard + 1, 0)
             if len(self._neighbours) > MOST_NEIGHBOURS:
                 del self._neighbours[max(self._neighbours, key=lambda each: self._neighbours[each].distance)]
 
     def review(self, now_s: float) -> None:
-        self._now_s = now_s
         if self._own and not -1 <= now_s // self._period_s - self._own.version <= KEPT_SWEEPS:
             self._own, self._neighbours = None, {}
             self.flood.forget(None)
@@ -116,20 +114,26 @@ class Calls:
         self.flood.topic = self.flood.topic._replace(repeats=int(len(self._neighbours) < FEW_NEIGHBOURS))
         self.flood.take(own)
 
-    def mend(self) -> None:
-        """Once a sweep. A stake whose parents have fallen silent goes by its other neighbours. Gateways say no words."""
-        since_s, own = self._now_s - HEARD_SWEEPS * self._period_s, self._own
+    def mend(self, wants_answer: bool) -> bool:
+        """At each turn. Returns whether to listen for the parents' words, which costs a battery as much as the wake.
+
+        A stake whose parents have fallen silent goes by its other neighbours. Gateways say no words.
+        """
+        own, self._turns = self._own, self._turns + 1
+        if not (wants_answer or len(self.parents) < 2 or self._turns % CALL_SWEEPS == 0):
+            return False
         self._neighbours = {
-            number: each._replace(heard=0.8 * each.heard)
-            for number, each in self._neighbours.items()
-            if each.t_s > since_s or not each.distance
+            number: _Neighbour(distance, 0.8 * heard, missed + 1)
+            for number, (distance, heard, missed) in self._neighbours.items()
+            if missed < MOST_MISSED or not distance
         }
         if own and own.distance and self._neighbours and not self.parents:
             distance = min(each.distance for each in self._neighbours.values()) + 1
             self._own = own._replace(distance=min(distance, self._called + DETOUR_HOPS, MOST_HOPS))
+        return True
 
     def _kept(self, called: int) -> int:
-        """A call that has missed the shortest way changes no distance while parents are heard, or cargo would wander."""
+        """While parents are heard, a call that has missed the shortest way changes nothing, or cargo would wander."""
         self._called, own = called, self.distance or called
         if abs(called - own) > DETOUR_HOPS:
             self._neighbours = {}

@@ -108,6 +108,8 @@ class Reporter:
                 parents = calls.parents
                 parents += calls.companions if carrier.is_unanswered(parents) else []
                 sent += carrier.speak(parents, not calls.distance)
+            if is_turn and calls.mend(wants_answer=carrier.load_bytes > 0 or self._voucher.is_awaiting):
+                sweeper.listen_after()
         sweeper.plan(calls.distance, len(calls.parents), neighbours.listens, neighbours.crowded)
         arrived = self._take_arrived() if self._is_gateway else ()
         return output._replace(payloads=[*output.payloads, *sent], parcels=arrived) if sent or arrived else output
@@ -158,7 +160,6 @@ class Reporter:
         """A gateway's sweeps and their receipts also show both ends that its uplink works."""
         label = self._voucher.label(self._now_s, output.estimate, self._sweeper.left_s)
         if distance := self._calls.distance:
-            self._calls.mend()
             self._arrived += [words.pack(Swept(self._now_s, True, {}))] * self._is_gateway
             return self._sweeper.speak(label, distance)
         self._arrived.append(words.pack(Swept(self._now_s, True, self._sweeper.gather(label))))

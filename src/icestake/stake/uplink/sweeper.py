@@ -68,7 +68,7 @@ class Sweeper:
         for number, body in heard:
             with suppress(ValueError):
                 words.merge(word, words.read(body) if number == self._number else {})
-        self._after = Window(self._turn_s, self._until_s - self._turn_s)
+        self._after = Window(self._turn_s, 0.0)
         self._spoken, self._distance = self._number, None
         return word
 
@@ -87,6 +87,10 @@ class Sweeper:
             first = int(self._dice.roll() * len(frames))
             frames = frames[first:] + frames[:first]
         return [each for each in copies * frames if self._pay(overhead_bytes + len(each))]
+
+    def listen_after(self) -> None:
+        """Keeps the radio on from the turn that it has just had until its parents have had theirs."""
+        self._after = Window(self._turn_s, self._until_s - self._turn_s)
 
     def plan(self, distance: int | None, parents: int, is_listener: bool, is_crowded: bool) -> None:
         """Posts the next turn, the listening before it, and its bytes."""

@@ -43,6 +43,10 @@ class Voucher:
         self._strays = 0  # standings in a row that held for under a few hours
         self._daily_s = (1 + self._origin[0] % 1024 / 1024) * periods.STANDING_S / 2  # spreads the first repeats
 
+    @property
+    def is_awaiting(self) -> bool:
+        return bool(self._parcels)
+
     def has_gone_ahead(self, now_s: float) -> bool:
         """Whether its first standing has its receipt, or has had time for that. Readings wait until then."""
         return self._safe_s > -math.inf or now_s > self._first_s
