@@ -43,6 +43,7 @@ FRAME_IDS = 64
 MAX_LISTS = 40
 THIN_LINKS, FULL_LINKS = 7.5, 9.0  # a stake, on average. A sheet between them gets neither slack nor credit
 THIN_STRIP = 1.35  # on so few links, a strip this many times as wide as a narrow one bends as easily
+SHEET_PEERS = 10
 RELIST_M = 0.7  # a range that has moved this much is listed again at once
 DOUBTED_M2, FINE_M = 1.0, 0.1  # or this much, beside a GPS stake that the patch places this loosely
 SHIFTED_M, GONE_ROUNDS = 4.0, 12  # a peer whose other links jump this far, and that stays silent, was carried away
@@ -427,7 +428,7 @@ class LocalFrame:
             self._complete, built = False, build(False)
         self._outposts.clear()
         self._long_tags = long_tags([self._own_list, *lists.values()])
-        self.narrow = is_narrow(built[0].points, model.range_m) if built else self.narrow
+        self.narrow = is_narrow(built[0].points, model.range_m) and not self._hears_a_sheet() if built else self.narrow
         self.band_m = flat_band_m(built[0].points, model.link_sigma_m) if built else self.band_m
         links = sum(MAX_PEERS if each.is_sample else len(each.tags) for each in lists.values()) / max(len(lists), 1)
         self.thin, self.full = links < THIN_LINKS and not self.narrow, links >= FULL_LINKS and not self.narrow
@@ -456,6 +457,13 @@ class LocalFrame:
         else:
             self._outbox.post(wire.PATCH, None, record, eager=2)
         return True
+
+    def _hears_a_sheet(self) -> bool:
+        """A crowd's listener has few links, so its patch may be narrow by chance. Its peers' places show the ground."""
+        neighbours = self._neighbours
+        places = neighbours.clouds[neighbours.table[:, MODES] == 1, 0, 0]
+        is_shown = neighbours.backbone.is_listener and len(places) >= SHEET_PEERS
+        return is_shown and not is_narrow(places, self._model.range_m)
 
     def _doubts_gps(self, has_gps: bool) -> bool:
         """Every baseline to a GPS stake inherits such a doubt, and a second reading of its links often clears it."""

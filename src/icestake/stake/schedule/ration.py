@@ -114,7 +114,9 @@ class Ration:
         chosen = {peer for peer in present if peer.link or (peer in first and peer in roomy)}
         others = sorted((peer for peer in present if peer not in chosen), key=lambda peer: peer not in roomy)
         most = LEAST_LINKS if self._can_be_refused else int(not any(peer in chosen for peer in new))
-        chosen.update(others[: min(max(self.wanted_links - len(chosen), 0), most)])
+        chosen.update(others[: min(max(LEAST_LINKS - len(chosen), 0), most)])
+        spare = [peer for peer in others if peer in roomy and peer not in chosen]  # a full hub's own links would age
+        chosen.update(spare[: max(self.wanted_links - len(chosen), 0) * self._collides])
         return [peer for peer in new if peer in chosen]
 
     def _aloofness(self, peers: list[Peer]) -> dict[Peer, float]:
