@@ -83,9 +83,10 @@ def test_ground_closes_when_its_only_gateway_falls_quiet(tmp_path):
     """The wall leaves the east with a dead gateway, while its last reports are still narrow."""
     east = [row for row in range(48) if row % 12 > 5]
     run = simulate(tmp_path, [12, 23], 3.5, fault("crash", 2, None, [23]), fault("partition", 2, None, east))
-    now = Survey([run / "office"]).at()
+    now = Survey([run / "office"]).at(2.4 * HOUR_S)
     far_east = now.stakes.stake % 12 > 8
     assert now.stakes.usable[far_east].all() and not now.usable[far_east].any()
+    assert not Survey([run / "office"]).at().usable[far_east].any()
     assert route(run / "office", 1, 3) == 0
     visits = open_run(run / "office").at().changes("2h")["visits"]
     assert [visit["cause"] for visit in visits if "s47" in visit["stakes"]] == ["overdue"]

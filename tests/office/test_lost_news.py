@@ -31,7 +31,7 @@ def backed_up(path, folder, monkeypatch, backup_h, restored_h):
     office, backup, receipts = folder / "run" / "office", folder / "backup", backhaul.Backhaul.receipts
     steps = [
         (backup_h, office, backup),
-        *([(restored_h, backup, office), (restored_h + 9, office, folder / "then")] if restored_h else []),
+        *([(restored_h, backup, office), (restored_h + 3, office, folder / "then")] if restored_h else []),
     ]
 
     def meddling(self, t_s):

@@ -94,6 +94,7 @@ def read_status(runs: Sequence[Path], at: Time | None = None) -> Data:
         "open_share": {"now": _mean(usable[rows]), "mean": mean_usable, "from_round": first_round},
         "closed_by": dict(Counter(each for each in causes if each is not None).most_common()),
         "silent": names[rows[silent[rows]]].tolist(),
+        "alarmed": names[news.alarmed(t_s)[: len(names)]].tolist() if news else [],
         "unable": names[is_unable].tolist(),
         "alarms": [alarm._asdict() for alarm in alarms],
         "hazards": [{"id": each.name, "t_s": each.t_s, "note": each.note} for each in recorded.standing],
@@ -254,11 +255,14 @@ def _rows(status: Data) -> Iterator[tuple[str, str]]:
     else:
         yield "", "by the stakes' own regions; `icestake check` holds those against the truth"
     yield from _closed(status["closed_by"], stakes)
-    why = "whose report is overdue, or whose gateway is quiet"
+    why = "whose word is overdue, or names news that has not come"
     why = why if status["office"] else f"with no evidence for {SILENT_ROUNDS} rounds"
     silent = sorted((each for each in stakes if each["silent"]), key=lambda each: -(each["age_s"] or math.inf))
     yield "silent", f"{len(silent):,} {why}" if silent else "none"
     yield from _some([f"{each['id']!r}: {_silence(each, status)}" for each in silent])
+    if alarmed := status["alarmed"]:
+        yield "alarmed", f"{len(alarmed):,} whose ground is closed until the details of their alarms arrive"
+        yield from _some(list(map(repr, alarmed)))
     kinds = Counter(kind for kind, _ in {(each["kind"], each["about"]) for each in status["alarms"]})
     yield "alarms", ", ".join(f"{kind}: {count:,}" for kind, count in sorted(kinds.items())) or "none"
     if len(status["alarms"]) > kinds.total():

@@ -8,7 +8,7 @@ from icestake.stake.flood.relay import Relay
 from icestake.stake.ledger.disk import Disk, DiskError, peer_of
 from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.model import Model
-from icestake.stake.ports import Alarm, Frame, Output, Pattern, Reading, StakeConfig, address
+from icestake.stake.ports import Estimate, Frame, Output, Pattern, Reading, StakeConfig, address
 from icestake.stake.radio import wire
 from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.neighbours import Neighbours
@@ -19,6 +19,7 @@ from icestake.stake.uplink.cargo import Carrier
 from icestake.stake.uplink.departures import Departures
 from icestake.stake.uplink.flares import Flares
 from icestake.stake.uplink.frames import has_room
+from icestake.stake.uplink.periods import STANDING_S
 from icestake.stake.uplink.shipping import Shipper
 from icestake.stake.uplink.sweeper import Sweeper
 from icestake.stake.uplink.voucher import Voucher
@@ -53,7 +54,7 @@ class Reporter:
         self._arrived: list[bytes] = []
         self._fill: float | None = None
         self.charge: float | None = None
-        self._now_s = self._receipted_s = math.inf
+        self._now_s = self._receipted_s = self._repeated_s = math.inf
 
     @property
     def due_s(self) -> float:
@@ -98,10 +99,9 @@ class Reporter:
         self._account.save(self._disk)
         sent: list[bytes] = []
         if calls.distance is not None:
-            self._hurry_readings(ledger)
+            self._hurry_readings(ledger, output.estimate)
             if self._voucher.review(now_s, output.estimate, carrier.parcel_bytes):
-                self._account.drop_readings(self._departures.holds)
-                self._shipper.hurry(list(self._account.readings))
+                self._repeat_readings()
             sent = self._sweep(output) if (is_turn := sweeper.is_due) else []
             self._shipper.step(now_s, ledger, self._fill, self.charge, self._voucher.has_gone_ahead(now_s))
             if is_heard or is_turn:
@@ -117,7 +117,8 @@ class Reporter:
     def _begin(self, now_s: float) -> None:
         """After a boot, or when the stake has taken its neighbours' time."""
         boot_s = now_s if self._is_restart else None
-        self._account, self._gap_s, self._receipted_s, self._is_restart = Account(self._own), [], now_s, True
+        self._account, self._gap_s, self._is_restart = Account(self._own), [], True
+        self._receipted_s = self._repeated_s = now_s
         self._account.load(self._disk, now_s)
         self._voucher = Voucher(self._id, self._number, self._model, self._account, self._shipper, boot_s)
 
@@ -125,16 +126,27 @@ class Reporter:
         raised = [each for each in output.alarms if each.raised]
         self._account.take(self._now_s, output.alarms)
         self._voucher.note_news(self._now_s, bool(raised), bool(raised))
-        if any(map(_is_flared, raised)) and (label := self._voucher.label(self._now_s, output.estimate)):
-            self._flares.send(self._now_s, label.since_s)
+        if any(each.kind != "cut" for each in raised):  # a storm's rim raises hundreds, and silence closes that ground
+            self._flare(output.estimate)
         if any(each.kind == "opening" for each in raised):
             self._note_gap()
+
+    def _repeat_readings(self) -> None:
+        """About daily, with a standing, in case the office has lost those that it names."""
+        if self._now_s >= self._repeated_s + STANDING_S / 2:
+            self._repeated_s = self._now_s
+            self._shipper.hurry(list(self._account.readings), is_news=False)
+            self._account.drop_readings(self._departures.holds)
+
+    def _flare(self, estimate: Estimate) -> None:
+        if label := self._voucher.label(self._now_s, estimate):
+            self._flares.send(self._now_s, label.since_s)
 
     def _note_gap(self) -> None:
         later_s = (self._now_s + rounds * self._model.round_s for rounds in GAP_ROUNDS)
         self._gap_s = sorted({*self._gap_s[:1], *later_s})
 
-    def _hurry_readings(self, ledger: Ledger) -> None:
+    def _hurry_readings(self, ledger: Ledger, estimate: Estimate) -> None:
         """Sends what the office lacks of each link that has left its trend, and of all links after news of a gap."""
         self._departed |= self._departures.review()
         is_gap = bool(self._gap_s) and self._now_s >= self._gap_s[0]
@@ -149,11 +161,13 @@ class Reporter:
             unsent = [each for each in self._shipper.unsent(ledger) if self._own in each[:2]]
         peers = {peer_of(each, self._own) for each in (*unsent, *shown) if each in self._departed}
         hurried = {each for each in unsent if peer_of(each, self._own) in peers or (is_gap and each.a == self._own)}
-        self._shipper.hurry(sorted(hurried | shown))
+        self._shipper.hurry(sorted(shown), is_news=True)
+        self._shipper.hurry(sorted(hurried - shown), is_news=False)
         self._departed.clear()
         if shown:
             self._voucher.note_news(self._now_s, may_bar=True, is_alarm=False)
         if shown and len(peers) > 1:
+            self._flare(estimate)
             self._note_gap()
 
     def _sweep(self, output: Output) -> list[bytes]:
@@ -172,8 +186,3 @@ class Reporter:
         )
         self._carrier.arrived, self._arrived, self._flares.arrived = [], [], []
         return arrived
-
-
-def _is_flared(alarm: Alarm) -> bool:
-    """A storm's rim raises hundreds of `cut` alarms, and the silence itself closes that ground."""
-    return alarm.kind != "cut"

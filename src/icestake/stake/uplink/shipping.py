@@ -39,6 +39,7 @@ class _Awaited:
     readings: Sequence[Reading] = ()
     audit: Audit | None = None
     is_repeated: bool = False  # otherwise what it holds goes into a later shipment
+    is_news: bool = False  # ground is closed for want of it, so its wait does not double
 
 
 class Shipper:
@@ -55,17 +56,16 @@ class Shipper:
         self._first_s, self._trip_s, self._reship_s = math.inf, 0.0, RESHIP_S
         self._is_behind = False  # the last shipment left some out, so the next follows its receipts
 
-    def send(self, parcel: bytes, is_urgent: bool = False) -> None:
+    def send(self, parcel: bytes, is_urgent: bool = False, is_news: bool = False) -> None:
         """Any parcel that the office gives a receipt for."""
         readings = parcels.unpack_readings(parcel) if parcel[0] == parcels.READINGS else ()
         audit = parcels.unpack_audit(parcel) if parcel[0] == parcels.AUDIT else None
-        self._post(_Awaited(parcel, math.inf, RESEND_ROUNDS * self._round_s, readings, audit, True), is_urgent)
+        self._post(_Awaited(parcel, math.inf, RESEND_ROUNDS * self._round_s, readings, audit, True, is_news), is_urgent)
 
-    def hurry(self, readings: Sequence[Reading]) -> list[bytes]:
-        """Sends them at once, and returns their parcels."""
-        for parcel in (packed := self._pack(readings)):
-            self.send(parcel, is_urgent=True)
-        return packed
+    def hurry(self, readings: Sequence[Reading], is_news: bool) -> None:
+        """Sends them ahead of their record."""
+        for parcel in self._pack(readings):
+            self.send(parcel, is_news, is_news)
 
     def withdraw(self, parcel: bytes) -> None:
         self._awaited.pop(code_of(parcel)[:NAME_BYTES], None)
@@ -110,7 +110,7 @@ class Shipper:
             if self._now_s < each.sent_s + each.wait_s or self._carrier.holds(each.parcel):
                 continue
             if each.is_repeated:
-                each.sent_s, each.wait_s = self._now_s, max(min(2 * each.wait_s, DAY_S), each.wait_s)
+                each.sent_s, each.wait_s = self._now_s, max(min((2 - each.is_news) * each.wait_s, DAY_S), each.wait_s)
                 self._carrier.post(each.parcel)
             else:
                 del self._awaited[name]

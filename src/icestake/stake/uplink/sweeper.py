@@ -107,7 +107,8 @@ class Sweeper:
         listen = self._after, Window(self._from_s, self._turn_s - self._from_s)
         agenda.meet(MEETING, Meeting(self._turn_s, listen))
         saved = min(max(SAVING * (1 - (self._turn_s - agenda.mesh_s) / sweep.period_s) - 1, 0.0), 1.0) * (distance > 0)
-        agenda.post_bytes(Priority.ALARM, int(saved * min(GROWTH * self._size_bytes, self._budget.depth / 2)))
+        size_bytes = max(saved * GROWTH * self._size_bytes, self._overhead_bytes + LEAST_BYTES)  # or a flare's
+        agenda.post_bytes(Priority.ALARM, int(min(size_bytes, self._budget.depth / 2)))
 
     def _draw_turn(self, distance: int, is_crowded: bool) -> None:
         """A stake with many parents speaks late, and so carries the bits of those beside it that have few."""

@@ -60,7 +60,7 @@ class Voucher:
             self._alarmed_s = now_s
 
     def review(self, now_s: float, estimate: Estimate, most_bytes: int) -> bool:
-        """Sends a standing, if one is due. Returns whether that is the daily repeat."""
+        """Sends a standing, if one is due. Returns whether it has."""
         self._first_s = min(self._first_s, now_s + FIRST_ROUNDS * self._model.round_s)
         if self._parcels and not any(map(self._shipper.is_awaited, self._parcels)):
             self._parcels, self._safe_s = [], self._sent_s
@@ -75,13 +75,13 @@ class Voucher:
             self._shipper.withdraw(parcel)
         self._parcels = standings.pack(standing, *self._origin, self._model, most_bytes)
         for parcel in self._parcels:
-            self._shipper.send(parcel, self._is_urgent or not is_repeat)
+            self._shipper.send(parcel, self._is_urgent or not is_repeat, self._is_urgent)
         self._sent_s, self._is_urgent, self._has_news = standing.t_s, False, False
         self._daily_s = periods.STANDING_S if is_repeat else self._daily_s
         self._told = [each for each in self._told if now_s - each.t_s < 1.5 * periods.KEPT_S] + [standing]
         if len(self._told) > MOST_TOLD:
             self._void(self._told[0].t_s)
-        return is_repeat
+        return True
 
     def label(self, now_s: float, estimate: Estimate, ahead_s: float = 0.0) -> Label | None:
         """For a sweep that ends so much later. None if the stake has nothing to say."""
