@@ -256,14 +256,15 @@ class Incarnation:
         """Before a sleep. A receiver on a battery thinks in every wake, but needs one only on its beat or for a fix."""
         now_s, agenda, beat, receiver = self._now_s, self._planner.agenda, self._beat, self.anchors.receiver
         rounds = beat.due_round - self.neighbours.round if self._planner.effort is Effort.NONE else 1
-        due_s, round_s = self._failure_detector.wake_s, self._model.round_s
+        due_s, round_s = math.inf, self._model.round_s
+        agenda.post("silence", Demand(Action.WAKE, Priority.SURVEY, deadline_s=self._failure_detector.wake_s))
         if receiver and self._is_on_battery and self._framer.calm and not self.displacement.is_in_doubt:
             rounds = min(beat.beat_rounds, self._speaker.heartbeat_round(False) - self.neighbours.round)
             if (fix_s := receiver.fixed_s + self._model.sheet.gps.interval_s) > now_s:
                 due_s = min(due_s, max(fix_s, receiver.fixed_s + STAMP_ROUNDS * round_s))
         due_s = min(due_s, now_s + (rounds - 0.5) * round_s)
         rousing = wire.ANY_FRAME if beat.awaits_frame else self._rousing
-        agenda.post("neighbours", Demand(Action.WAKE, Priority.SURVEY, deadline_s=due_s, wake_on=rousing))
+        agenda.post("beat", Demand(Action.WAKE, Priority.SURVEY, deadline_s=due_s, wake_on=rousing))
         self._mapper.demand()
 
     def _speak(self, now_s: float, unheard: bool) -> list[bytes]:
