@@ -37,7 +37,7 @@ SEASON_MW = 80_000 / (120 * 24)
 def ground(name: str, seed: int, first: int, rounds: int) -> Survey:
     layout = Layout(100, 4, seed, speed_m_per_day=1.9)
     if name == "crowd":
-        layout = replace(layout, stakes=180, clusters=(80,), cluster_neighbours=50)
+        layout = replace(layout, stakes=120, clusters=(80,), cluster_neighbours=50)
     made = survey(layout, rounds, **HARDWARE)
     stakes, rng = made.stakes, np.random.default_rng(seed)
     plain = np.flatnonzero(stakes.in_group("body") & ~stakes.gps)

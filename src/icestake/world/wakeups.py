@@ -44,6 +44,8 @@ class Wakeups:
         timed = np.flatnonzero(self._asked_s < end_s)
         asked_s = self._asked_s[timed]
         asked_s = np.where(asked_s < start_s, start_s + asked_s % (end_s - start_s), asked_s)  # a host skips steps
+        due_s = self._due_s[timed]  # a frame that is noticed late must not put a wake off
+        asked_s = np.where(due_s < start_s, asked_s, np.minimum(asked_s, due_s))
         found = np.append(stakes, timed), np.append(t_s, asked_s), np.append(last_s, self._last_s[timed])
         self._last_s[stakes], self._last_s[timed], self._asked_s[timed] = np.nan, asked_s, np.inf
         self.was_asked[stakes], self.was_asked[timed], self.patterns.are_set[timed] = False, True, False
