@@ -29,6 +29,7 @@ from icestake.stake.radio.transmitter import Transmitter
 from icestake.stake.reception import Reception
 from icestake.stake.schedule.beat import Beat
 from icestake.stake.schedule.crowd import Crowd
+from icestake.stake.schedule.pings import Pings
 from icestake.stake.schedule.planner import Effort, Planner
 from icestake.stake.schedule.ranging import Ranger
 from icestake.stake.schedule.speaker import Speaker
@@ -101,7 +102,7 @@ class Incarnation:
         self._mapper = Mapper(neighbours, alarms, budget, disk, model, seed, "map" not in without, *past)
         self._mapper.is_unproven = lambda: anchors.beacons.unproven() > 0
         relay.subscribe(self._mapper.sweeper.flood, self._mapper.sweeper.hear_bookings)
-        watchers = self._ranger, vigil, self._failure_detector, self._mapper
+        watchers = self._ranger, vigil, Pings(budget, model), self._failure_detector, self._mapper
         self._links = LinkWatch(neighbours, *watchers, clock, planner, alarms, model)
         self._severed = SeveredLinks(neighbours, anchors.frame, alarms, disk, model, now_s)
         self._books = Bookkeeper(ledger, neighbours, clock, model)
@@ -213,7 +214,7 @@ class Incarnation:
             planner.effort = beat.lie_down(now_s, planner.effort, self._heard, heartbeat, not self._outbox.has_news)
         else:
             planner.effort = beat.stay_up()
-        planner.agenda.post_due("readings", Action.SEND, self.ledger.due_s)
+        planner.agenda.post_due("readings", Action.SEND, self._readings_due_s)
         self._links.demand(now_s, beat.is_pulsing)
         if self._reception.missed is not None or self.displacement.is_in_doubt:
             planner.rouse(Effort.THOUGHT)
@@ -233,7 +234,7 @@ class Incarnation:
     def leave_appointment(self, ranges_m: Sequence[float | None]) -> Output:
         standing = set(self._alarms.standing)
         self._take_ranges(now_s := self._clock.now_s, ranges_m)
-        self._planner.agenda.post_due("readings", Action.SEND, self.ledger.due_s)
+        self._planner.agenda.post_due("readings", Action.SEND, self._readings_due_s)
         if self.displacement.is_in_doubt:
             self._planner.rouse(Effort.THOUGHT)
         elif self._alarms.standing != standing:
@@ -289,6 +290,10 @@ class Incarnation:
     def is_placed(self) -> bool:
         return bool(self.belief.modes)
 
+    @property
+    def _readings_due_s(self) -> float:
+        return self.ledger.patient_due_s if self._is_on_battery else self.ledger.due_s
+
     def to_range(self) -> list[tuple[float, int]]:
         return self._links.upcoming(self._clock.now_s)
 
@@ -297,6 +302,7 @@ class Incarnation:
         neighbours = self.neighbours
         if self.displacement.review():
             self._ranger.stir(now_s)
+        self._ranger.probe_too(self.displacement.to_range, now_s)
         if self.anchors.frame.is_wary:
             self.anchors.beacons.doubt_silent()
         self._framer.spacing = neighbours.review_spacing()

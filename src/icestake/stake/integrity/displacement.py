@@ -77,6 +77,7 @@ class DisplacementMonitor:
         self._returned: set[Peer] = set()  # and those that are back where they were before a jump
         self._excess_m = 0.0  # that its patch showed in all ranges, when the first link broke
         self._is_stranded = False  # most of its links have ended, and the rest have yet to show that it stayed
+        self.to_range: list[Peer] = []  # silent ones, before all the links are checked for their sake
         self._silent = 0  # peers, as of the last review
         self._unchecked = False  # there are signs of a move that the links have not been checked for
         self._checked: set[Peer] = set()
@@ -200,9 +201,20 @@ class DisplacementMonitor:
         missed = [neighbours.missed_s(peer) / neighbours.absent_s for peer in neighbours.peers.values()]
         silent = sum(OVERDUE < share <= 1.0 for share in missed)
         self._is_stranded = silent >= FOOTHOLDS and self._has_lost_most_links()
+        if self._model.sheet.power and self._model.sheet.radio.collisions:
+            silent = self._try_the_silent(missed)
         is_due = self._unchecked or self._is_stranded or silent > max(self._silent, RIM_SIGNS - 1)
         self._silent, self._unchecked = silent, False
         return is_due
+
+    def _try_the_silent(self, missed: list[float]) -> int:
+        """Where a range takes a wake and frames are often lost. Returns how many have failed an exchange too."""
+        neighbours = self._neighbours
+        since_s = neighbours.heard_s - OVERDUE * neighbours.absent_s
+        silent = [peer for peer, share in zip(neighbours.peers.values(), missed, strict=True) if OVERDUE < share <= 1.0]
+        silent = [peer for peer in silent if peer.tries or neighbours.table[peer.slot, CHECKED] < since_s]
+        self.to_range = [peer for peer in silent if not peer.tries] if len(silent) >= RIM_SIGNS else []
+        return sum(peer.tries > 0 for peer in silent)
 
     @property
     def _is_on_a_rim(self) -> bool:

@@ -1,7 +1,8 @@
 """A failure detector. It raises `cut` about a neighbour that nobody hears any more, and `lost` if that is no storm.
 
-One silent link proves nothing, so a stake first asks, as in SWIM (Das et al., 2002). The neighbour answers if it hears
-the question. If that is repeated, the others pass it on, and say whether they hear the neighbour or miss it too.
+One silent link proves nothing. Where frames collide, a stake first pings the neighbour's radio. Then it asks, as in
+SWIM (Das et al., 2002). The neighbour answers if it hears the question. If that is repeated, the others pass it on,
+and say whether they hear the neighbour or miss it too.
 """
 
 import math
@@ -36,6 +37,8 @@ EXCUSED = 16  # a dead link to a stake that others hear is left alone for so lon
 SUSPECT, SURE, ALSO_SUSPECT, ALSO_SURE = 0.16, 0.02, 0.5, 0.06
 FEWEST_LINKS = 4  # outages seldom take so many neighbouring links at once, so these need not wait for ANSWERING
 FEWEST_IN_A_JAM = 8  # the same in a crowd whose frames collide, where calm runs had up to six
+FIRST_PINGS, SURE_PINGS = 2, 8  # that must fail before it asks; and before it gives up
+HUNG = 0.01  # once lost frames explain no more of a silence, the stake is missed even if its radio answers
 MOST_ANSWERS = 5  # to one question
 CHANCE = 1e-3  # the most that dead links alone may explain of `lost`
 LEAST_DEAD_SHARE = 0.03  # runs of lost frames look like outages
@@ -61,7 +64,6 @@ class _Case:
     first_s: float
     is_sudden: bool  # the stake was heard until it began. Otherwise the link may have been dead for hours
     may_have_left: bool  # the ice could have carried it out of range
-    is_ranged: bool = False  # since it began, so the link is not torn
     asked_s: float = -math.inf
     asked: int = 0
     unanswered: int = 0  # questions that went out, while other stakes were heard well
@@ -85,7 +87,8 @@ class _Watch:
     excuses: int = 0  # how often others have heard it since this stake did ...
     excused_s: float = -math.inf  # ... and until when that is enough
     is_wanted: bool = False  # another stake asks after it
-    answered_s: float = -math.inf  # when its radio last answered an exchange that was made to see if the link holds
+    answered_s: float = -math.inf  # when its radio last answered an exchange
+    failures: int = 0  # of exchanges, since it was last heard or answered
     met_s: float = -math.inf  # when it was first heard, if that was after this stake's other neighbours
     is_alive: bool = False  # by the word of stakes that came only after it fell silent
     case: _Case | None = None
@@ -130,7 +133,6 @@ class FailureDetector:
         self._clear_s = -math.inf  # when it last had two messages running from one peer
         self._wake_s = math.inf  # for its cases
         self.quiet: dict[int, tuple[float, float]] = {}  # by address: when each would be suspect with another, or alone
-        self.is_unranged: Callable[[int], bool] | None = None  # by address. Set where questions jam the common window
         self.has_pulsed: Callable[[int, float], bool] = lambda *_: False  # by tag, since a time: for a handheld
         self._is_among_strangers = True  # it has heard no neighbour of an earlier life
         self._answers = 0  # that it still owes to questions about itself
@@ -208,25 +210,34 @@ class FailureDetector:
         paired_s = sorted([math.inf, math.inf, *(each_s for each_s, _ in self.quiet.values())])
         return min(self._wake_s, paired_s[1], *(alone_s for _, alone_s in self.quiet.values()))
 
-    def note_answer(self, address: int, now_s: float) -> None:
-        """A link that can be ranged is not torn. The stake's computer may still have stopped, which is less urgent."""
-        if (watch := self._watches.get(address & _TAG)) and (case := watch.case):
-            if self._awaits_range(watch) and self._silent_s(watch) < self._heartbeats.overdue_s(ABSENT):
-                watch.case, watch.answered_s = None, now_s
-                self._unsay(address & _TAG)
-            case.is_ranged = True
-        if address in self.quiet:
-            self._watches[address & _TAG].answered_s = now_s
-            del self.quiet[address]
+    def note_exchanges(self, address: int, failures: int, now_s: float) -> None:
+        """No failures are an answer: the link is not torn."""
+        if not (watch := self._watches.get(tag := address & _TAG)):
+            return
+        if failures:
+            watch.failures += failures
+            return
+        watch.failures, watch.answered_s = 0, now_s
+        if not self._is_hung(watch):
+            self.quiet.pop(address, None)
+            if watch.case or tag in self._cut or tag in self._lost:
+                self._found(tag)
+            if ward := self._wards.get(tag):
+                ward.answered_s, ward.heard_s = now_s, watch.heard_s
 
-    def to_range(self) -> list[int]:
-        """The stakes that have just fallen silent, if an exchange is a better test than a question."""
-        return [each.address for each in filter(self._awaits_range, self._watches.values())] if self.is_unranged else []
+    def to_ping(self) -> list[int]:
+        """The silent stakes whose radios have yet to fail so often that chance does not explain it."""
+        return [each.address for each in self._watches.values() if self._lacks_pings(each, SURE_PINGS)]
 
-    def _awaits_range(self, watch: _Watch) -> bool:
-        if not (self.is_unranged and (case := watch.case)) or case.told or self.is_unranged(watch.address):
+    def _lacks_pings(self, watch: _Watch, least: int) -> bool:
+        """Without collisions, questions come first. No verdict waits long for a ping that cannot be made."""
+        if not (case := watch.case) or watch.failures >= least or self._model.replayed:
             return False
-        return not case.is_ranged and self._now_s - case.first_s < RANGING * self._beat_s
+        if watch.answered_s > watch.heard_s and self._is_hung(watch):
+            return False
+        if not self._model.sheet.radio.collisions:
+            return least == SURE_PINGS and self._now_s - case.told_s < SETTLING * self._beat_s and case.told > 0
+        return self._now_s - case.first_s < (RANGING if least == FIRST_PINGS else ANSWERING) * self._beat_s
 
     def sought(self) -> set[int]:
         """The stakes that it misses, peers or not. Their frames must reach it, in a crowd too."""
@@ -260,6 +271,7 @@ class FailureDetector:
             if self._heartbeats.take(watch.sender, message):
                 self._clear_s = heard_s
             watch.heard_s, watch.paused_s, watch.excused_s, watch.excuses = heard_s, 0.0, -math.inf, 0
+            watch.failures = 0
             self._is_among_strangers &= not watch.is_awaited
             watch.is_awaited = watch.is_wanted = watch.is_long_gone = watch.is_alive = False
         if tag in self._lost:
@@ -355,7 +367,18 @@ class FailureDetector:
 
     def _silent_s(self, watch: _Watch) -> float:
         """Only time in which this stake could have heard it."""
+        unheard_s = self._unheard_s(watch)
+        is_answered = watch.answered_s > watch.heard_s and not self._is_hung(watch)
+        return min(unheard_s, self._now_s - watch.answered_s) if is_answered else unheard_s
+
+    def _unheard_s(self, watch: _Watch) -> float:
         return self._now_s - max(watch.heard_s, self._hearing_s) - watch.paused_s
+
+    def _is_hung(self, watch: _Watch) -> bool:
+        """Whether its computer must have stopped, if its radio still answers."""
+        beats = max(self._heartbeats.to_miss(watch.sender, HUNG), ABSENT)
+        beats *= math.ceil(WARD_BEATS) if watch.address & _TAG in self._wards else 1
+        return self._unheard_s(watch) >= self._heartbeats.overdue_s(beats)
 
     def _chance(self, watch: _Watch) -> float:
         return self._heartbeats.chance(watch.sender, self._silent_s(watch), watch.case.unanswered if watch.case else 0)
@@ -445,7 +468,7 @@ class FailureDetector:
         """From now on it is asked about like a peer. If others hear it, it is left alone for as long again."""
         if tag in self._watches or tag in self._lost:
             return None
-        watch = self._watches[tag] = replace(self._wards[tag], sender=Sender())
+        watch = self._watches[tag] = replace(self._wards[tag], sender=Sender(), failures=0)
         self._wards[tag].heard_s = self._now_s
         return watch
 
@@ -456,9 +479,7 @@ class FailureDetector:
         self._wake_s = self._now_s if links >= FEWEST_LINKS / 2 else math.inf
         self.quiet.clear()
         for watch in filter(self._may_suspect, self._watches.values()):
-            if (silent_s := self._silent_s(watch)) < heartbeats.overdue_s(ABSENT):
-                silent_s = min(silent_s, self._now_s - watch.answered_s)
-            if silent_s <= self._beat_s:
+            if (silent_s := self._silent_s(watch)) <= self._beat_s:
                 continue
             missed, is_sudden = heartbeats.missed(silent_s), self._is_sudden(watch)
             if is_sudden and links >= FEWEST_LINKS / 2 and self._chance(watch) <= ALSO_SUSPECT:
@@ -480,8 +501,8 @@ class FailureDetector:
         return own + len(self._silent_links)
 
     def _is_asking(self, watch: _Watch) -> bool:
-        """Whether it has just fallen silent. Where questions jam each other, a ranging must have had its chance."""
-        if not (case := watch.case) or case.is_ranged or self._awaits_range(watch):
+        """Whether it has just fallen silent."""
+        if not (case := watch.case):
             return False
         return case.is_sudden and self._now_s - case.first_s < ANSWERING * self._beat_s
 
@@ -493,8 +514,14 @@ class FailureDetector:
             self._say(self._untold.pop(), HEARSAY)
         firsts_s |= {watch.address & _TAG: case.first_s for watch, case in cases if case.asked > 1}
         is_jammed = self._neighbours.crowded and self._model.sheet.radio.collisions
+        is_pinged = self._model.sheet.radio.collisions
         has_company = self._count_silent_links() >= (FEWEST_IN_A_JAM if is_jammed else FEWEST_LINKS)
         for watch, case in cases:
+            if self._lacks_pings(watch, FIRST_PINGS):
+                self._due_s = now_s
+                continue
+            if not case.asked and is_pinged and watch.failures:  # they count as its first questions
+                case.asked = case.unanswered = min(watch.failures // FIRST_PINGS, 2)
             is_heard = self.has_pulsed(watch.address & _TAG, max(case.first_s, now_s - FRESH * beat_s))
             chance = self._chance(watch) if case.unanswered > 2 and not is_heard else 1.0
             is_torn = has_company and self._is_asking(watch) and chance <= ALSO_SURE

@@ -221,8 +221,16 @@ class Ledger:
     @property
     def due_s(self) -> float:
         """When it needs a wake. A peer that has stopped answering is worth one only for each try."""
+        return self._due_s(all(link.stalled for link in self._links.values()))
+
+    @property
+    def patient_due_s(self) -> float:
+        """The same on a battery, where the answer to a measured reading is not worth a wake either."""
+        return self._due_s(True) if self._exchange and self._exchange.outbox.is_routine else self.due_s
+
+    def _due_s(self, is_waiting: bool) -> float:
         exchange, is_busy = self._exchange, self._announcements or self._failing or self._taken or self._doubts
-        if not exchange or is_busy or self.load.saving or not all(link.stalled for link in self._links.values()):
+        if not exchange or is_busy or self.load.saving or not is_waiting:
             return -math.inf
         return min(exchange.outbox.due_s, exchange.spares.due_s, self.copies.due_s, self._roll_call.due_s)
 

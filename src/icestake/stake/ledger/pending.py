@@ -337,9 +337,13 @@ class Outbox:
         return (now_s - min(queue)[0]) / self._round_s + sum(size for _, size in queue) / self._means.delivered_bytes
 
     @property
+    def is_routine(self) -> bool:
+        """Whether no peer needs a repair, and no submission has come."""
+        return not (self._has_submissions or any(link.doubted_s > NEVER or link.asking for link in self.links.values()))
+
+    @property
     def only_offers(self) -> bool:
-        is_owed = any(link.doubted_s > NEVER or link.asking for link in self.links.values())
-        return not (is_owed or self._answers or self._has_submissions)
+        return self.is_routine and not self._answers
 
     @property
     def is_spread(self) -> bool:

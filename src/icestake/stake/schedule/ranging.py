@@ -441,9 +441,11 @@ class Ranger:
         return math.sqrt(max(0.8 * self._noise_m2, self._least_noise_m2))
 
     def stir(self, now_s: float, is_own_doubt: bool = True) -> None:
-        """Has all the links checked soon. Where answers have a cost, a crowd's listener checks only a few for a doubt
-        that others share, such as failed exchanges. Its hubs could not pay for more, so those would fail in turn."""
-        is_few = not is_own_doubt and self._neighbours.listens and self._model.sheet.ranging.answer_bytes
+        """Has all the links checked soon. A crowd checks only a few each for a doubt that others share, such as failed
+        exchanges, if its hubs could not pay for more answers or has no air for them. Those would fail in turn."""
+        sheet, neighbours = self._model.sheet, self._neighbours
+        is_jammed = neighbours.crowded and sheet.radio.collisions and sheet.power
+        is_few = not is_own_doubt and (is_jammed or (neighbours.listens and sheet.ranging.answer_bytes))
         if (
             now_s
             < max(self._stirred_s, self._sampled_s if is_few else -math.inf) + STIR_SHARE * self._neighbours.absent_s
@@ -472,6 +474,9 @@ class Ranger:
         if peers:
             self.probe([*self._probed, *peers], now_s)
             self._neighbours.review_round = 0
+
+    def is_probed(self, address: int) -> bool:
+        return self._neighbours.peers.get(address) in self._probed
 
     def probe(self, peers: list[Peer], now_s: float) -> None:
         """Has these links tried in the next wake, however often they have failed."""

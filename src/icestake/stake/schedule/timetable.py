@@ -216,7 +216,8 @@ class Timetable:
         has_pulsed = self._has_spares(around.neighbours.pulsed_s)
         answer = None if timer_s < self._answers_until_s else windows.answering(offset_s, self.is_alone, has_pulsed)
         missed = around.sought().union(around.neighbours.peers if self.is_alone else ())
-        share = self._search.share(timer_s, missed, self.is_alone or not around.is_placed)
+        others = len(around.neighbours.peers.keys() - missed)
+        share = self._search.share(timer_s, missed, self.is_alone or not around.is_placed, others)
         listen = windows.listening(timer_s, offset_s, share)
         self._appoint(windows, min(wake_s, meeting_s), around)
         return Sleep(self._first_wake_s(wake_s), listen, answer, (), rouse_s)
@@ -272,7 +273,7 @@ class Timetable:
         wanted = [each for each in around.to_range() if not (self._is_pressed and self.is_ready(each[1]))]
         dawdling = CROWD_DAWDLING if around.neighbours.crowded else 0.0 if self._is_pressed else DAWDLING
         notice_s, peers = NOTICE_ROUNDS * self._round_s + self._guard_s, around.neighbours.peers
-        failing = {each for due_s, each in wanted if due_s == -math.inf and each in peers and peers[each].tries}
+        failing = {each for due_s, each in wanted if due_s == -math.inf and (each not in peers or peers[each].tries)}
         at_s, self.appointed = wake_s - notice_s, -1
         for due_s, address in sorted(wanted, key=lambda each: each[1] not in failing):
             from_s = max(due_s - self._survey_s + self._began_s + self._guard_s, self._timer_s + notice_s)

@@ -168,9 +168,6 @@ class UnrangedLinks:
         is_sure = len(heard) > 1 and self._least_loss ** sum(each.tries for each in heard) <= CHANCE
         return [each.peer for each in heard if is_sure and not each.is_raised]
 
-    def is_suspect(self, address: int) -> bool:
-        return address in self._failures and self._failures[address].tries >= SUSPECT_TRIES
-
     def tries_wanted(self, address: int, is_silent: bool) -> int:
         """At an appointment. Single tries, rounds apart, would prove nothing in time.
 
