@@ -1,5 +1,6 @@
 """All of a stake that holds a time or a place: its parts, and the order in which a wake runs them."""
 
+import math
 from collections.abc import Sequence
 
 from icestake.stake.bootstrap.anchors import Anchors
@@ -278,7 +279,7 @@ class Incarnation:
             is_in_doubt = self.displacement.is_in_doubt or self._isolation.wants_ranges
             is_listener = neighbours.listens and not (self._framer.has_gps or load.is_hub)
             is_busy = not self._is_calm or is_in_doubt or load.saving
-            self._timetable.review(is_busy, load.saving, is_listener, False)
+            self._timetable.review(is_busy, load.saving, is_listener)
 
     def tags_near(self) -> set[int]:
         return self.anchors.frame.tags_beside(self.neighbours.peers)

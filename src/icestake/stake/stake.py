@@ -159,7 +159,7 @@ class Stake:
         relay.demand()
         planner.tick_on = relay.patterns
         sleep = self._sleep(bool(output.payloads))
-        relay_on = output.relay_on + (() if sleep else planner.tick_on)
+        relay_on = () if sleep else planner.tick_on
         return output._replace(payloads=urgent + output.payloads, sleep=sleep, relay_on=relay_on)
 
     def _sleep(self, has_spoken: bool) -> Sleep | None:

@@ -209,6 +209,8 @@ def test_a_crowd_whose_frames_collide_needs_more_silent_links_for_a_quick_cut(co
         failure_detector.look(
             number * ROUND_S, [wire.Message(a, 0, 0.0, 0, body, serial=serial) for a, body in bodies.items()]
         )
+        for address in failure_detector.to_ping():
+            failure_detector.note_exchanges(address, 2, number * ROUND_S)
         outbox.take(outbox.waiting()[0], 200)
     assert ((gone, "cut") in alarms.standing) == is_cut
 

@@ -1,8 +1,8 @@
 """A failure detector. It raises `cut` about a neighbour that nobody hears any more, and `lost` if that is no storm.
 
-One silent link proves nothing. Where frames collide, a stake first pings the neighbour's radio. Then it asks, as in
-SWIM (Das et al., 2002). The neighbour answers if it hears the question. If that is repeated, the others pass it on,
-and say whether they hear the neighbour or miss it too.
+One silent link proves nothing. So a stake first pings the neighbour's radio, and then asks, as in SWIM (Das et al.,
+2002). The neighbour answers if it hears the question. If that is repeated, the others pass it on, and say whether they
+hear the neighbour or miss it too.
 """
 
 import math
@@ -216,27 +216,27 @@ class FailureDetector:
             return
         if failures:
             watch.failures += failures
+            self._wake_s = now_s if watch.case and not watch.case.asked else self._wake_s
             return
         watch.failures, watch.answered_s = 0, now_s
         if not self._is_hung(watch):
             self.quiet.pop(address, None)
             if watch.case or tag in self._cut or tag in self._lost:
                 self._found(tag)
-            if ward := self._wards.get(tag):
+            if (ward := self._wards.get(tag)) and address not in self._neighbours.peers:
                 ward.answered_s, ward.heard_s = now_s, watch.heard_s
+                del self._watches[tag]
 
     def to_ping(self) -> list[int]:
         """The silent stakes whose radios have yet to fail so often that chance does not explain it."""
         return [each.address for each in self._watches.values() if self._lacks_pings(each, SURE_PINGS)]
 
     def _lacks_pings(self, watch: _Watch, least: int) -> bool:
-        """Without collisions, questions come first. No verdict waits long for a ping that cannot be made."""
+        """No verdict waits long for a ping that cannot be made."""
         if not (case := watch.case) or watch.failures >= least or self._model.replayed:
             return False
         if watch.answered_s > watch.heard_s and self._is_hung(watch):
             return False
-        if not self._model.sheet.radio.collisions:
-            return least == SURE_PINGS and self._now_s - case.told_s < SETTLING * self._beat_s and case.told > 0
         return self._now_s - case.first_s < (RANGING if least == FIRST_PINGS else ANSWERING) * self._beat_s
 
     def sought(self) -> set[int]:
@@ -514,13 +514,12 @@ class FailureDetector:
             self._say(self._untold.pop(), HEARSAY)
         firsts_s |= {watch.address & _TAG: case.first_s for watch, case in cases if case.asked > 1}
         is_jammed = self._neighbours.crowded and self._model.sheet.radio.collisions
-        is_pinged = self._model.sheet.radio.collisions
         has_company = self._count_silent_links() >= (FEWEST_IN_A_JAM if is_jammed else FEWEST_LINKS)
         for watch, case in cases:
             if self._lacks_pings(watch, FIRST_PINGS):
-                self._due_s = now_s
+                self._due_s, self._wake_s = now_s, min(self._wake_s, case.first_s + RANGING * beat_s)
                 continue
-            if not case.asked and is_pinged and watch.failures:  # they count as its first questions
+            if not case.asked and watch.failures:  # they count as its first questions
                 case.asked = case.unanswered = min(watch.failures // FIRST_PINGS, 2)
             is_heard = self.has_pulsed(watch.address & _TAG, max(case.first_s, now_s - FRESH * beat_s))
             chance = self._chance(watch) if case.unanswered > 2 and not is_heard else 1.0

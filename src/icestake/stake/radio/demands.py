@@ -16,9 +16,8 @@ PUNCTUAL_S = 0.25  # the mesh's time may be set by so much between the plan of a
 
 class Action(IntEnum):
     WAKE = 0  # to look at what the radio holds
-    LISTEN = 1  # with the radio on throughout, even on a battery
-    SEND = 2
-    RANGE = 3
+    SEND = 1
+    RANGE = 2
     THINK = 3  # to work on the belief
 
 

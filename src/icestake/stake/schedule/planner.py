@@ -108,9 +108,6 @@ class Planner:
         if self.timetable and self.timetable.must_speak:
             self.rouse(Effort.ERRAND)
 
-    def must_listen(self, now_s: float) -> bool:
-        return any(each.action is Action.LISTEN and now_s >= each.earliest_s for each in self.agenda.demands.values())
-
     def sleep(self, timer_s: float, has_spoken: bool, around: Surroundings, held: Sequence[Frame]) -> Sleep | None:
         """Until the first deadline or meeting. Frames that are `held` arrived before a brief wake, and are unread."""
         agenda, timetable, notice_s = self.agenda, self.timetable, NOTICE_ROUNDS * self._round_s

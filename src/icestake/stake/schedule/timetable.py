@@ -81,7 +81,7 @@ class Timetable:
         self._timer_s, self._round = 0.0, 0
         self._began_s, self._survey_s = 0.0, survey_s  # of the last wake that was no appointment
         self._is_busy, self._is_listener, self._flags = True, False, 0
-        self.is_leased = self._is_pressed = False
+        self._is_pressed = False
         self._busy: dict[int, int] = {}  # by address: the round in which a few busy neighbours were last heard
         self._spoken, self._to_tell = 0, YOUNG_WAKES
         self.size = 0  # of the section that is due in this wake
@@ -98,7 +98,7 @@ class Timetable:
     @property
     def must_speak(self) -> bool:
         """Whether this wake's section is worth a frame, and must wake those who hear it."""
-        return self._is_visit or bool(self._flags & ROAMS and self._tellings and not self.is_leased)
+        return self._is_visit or bool(self._flags & ROAMS and self._tellings)
 
     @property
     def is_alone(self) -> bool:
@@ -156,17 +156,13 @@ class Timetable:
         """Whether that stake's radio answers ranging now, without an appointment."""
         return not self._windows or address in self._ready_s
 
-    def review(self, is_busy: bool, is_refilling: bool, is_listener: bool, is_leased: bool) -> None:
-        """Call it before the stake speaks. A busy one sends in most rounds. A crowd has no turns for its listeners.
-
-        While a handheld is near, news must cross two hops a round. The window would allow one, so no power is spared.
-        """
-        self.is_leased, self._is_pressed = is_leased, is_busy
+    def review(self, is_busy: bool, is_refilling: bool, is_listener: bool) -> None:
+        """Call it before the stake speaks. A busy one sends in most rounds. A crowd has no turns for its listeners."""
+        self._is_pressed = is_busy
         if windows := self._windows:
-            windows.is_needed = is_leased
             self._busy = {sender: heard for sender, heard in self._busy.items() if heard > self._round - OPEN_ROUNDS}
             fits_window = len(self._busy) < BUSY_COMPANY and self._round > ALONE_ROUNDS and not is_refilling
-            if is_busy := ((is_busy and not fits_window) or is_leased) and not (windows.is_frugal or self.is_alone):
+            if is_busy := is_busy and not fits_window and not (windows.is_frugal or self.is_alone):
                 windows.keep_open(self._timer_s)
             if is_busy and not self._flags & ROAMS:
                 self._tellings = TELLINGS
@@ -194,8 +190,6 @@ class Timetable:
     def sleep(self, rounds: int, has_spoken: bool, around: Surroundings, meeting_s: float = math.inf) -> Sleep:
         """Until about so many rounds after the last full wake, or an appointment before that and before the meeting."""
         self._spoken += has_spoken
-        if self.is_leased and has_spoken and self._tellings and self._is_in_window:  # the lease itself opens radios
-            self._tellings -= 1
         timer_s, offset_s, round_s = self._timer_s, self.time.offset_s, self._round_s
         from_s = self._began_s + offset_s + (rounds - 0.5) * round_s
         if rounds != self._planned_rounds:
@@ -246,11 +240,6 @@ class Timetable:
         since_s = self._timer_s - SLEEPER_ROUNDS * self._round_s
         return not self._is_early and (self._sleeper_s > since_s or self._listener_s < since_s)
 
-    def _are_all_leased(self, neighbours: Neighbours) -> bool:
-        """Then they listen throughout, and pulses in the window would only collide."""
-        peers = neighbours.present(self._survey_s) if self.is_leased and not neighbours.crowded else []
-        return bool(peers) and all(self._has_spares(peer.pulsed_s) for peer in peers)
-
     def _heed(self, sender: int, flags: int, sent_s: float) -> None:
         if flags & ANSWERS and (until_s := sent_s + PROMISED_ROUNDS * self._round_s) > self._timer_s:
             self._ready_s[sender] = until_s
@@ -300,12 +289,11 @@ class Timetable:
                 free = self._choices(tags, math.ceil(from_s / round_s), windows.turns)
                 return windows.start_s(free[int(lot * len(free))] / (windows.turns - 1))
             is_due = self._tellings or self._round % RETELL_ROUNDS == 0
-            if is_due and self._has_sleepers and not self._are_all_leased(around.neighbours):
+            if is_due and self._has_sleepers:
                 return windows.start_s(lot) if self.time.is_shared or self._round % 2 else lot * round_s
         turns, part = self._turns[self._survey_s < RUSH_S], part_of(self._tag)
         number = math.ceil(from_s / round_s - (part + 0.5) / PARTS)
-        sends_often = self._is_busy or self.is_leased
-        free = self._choices(self._contenders(around), number, turns) if sends_often else range(turns)
+        free = self._choices(self._contenders(around), number, turns) if self._is_busy else range(turns)
         which, half = divmod(int(2 * lot * len(free)), 2)  # a listener's frames are short, so two fit in a turn
         return (part + (free[which] + half * self._is_listener / 2) / turns) * round_s / PARTS
 

@@ -51,12 +51,7 @@ class Windows:
         battery_mj = 3.6e6 * power.battery_wh
         self._most_mj, self._spare_mw = SAVED_SHARE * battery_mj, SPARE_SHARE * battery_mj / SEASON_S
         self._saved_mj, self._counted_s = self._most_mj, 0.0
-        self._is_spent = self.is_needed = False  # its savings; listening throughout, whatever that costs
-
-    @property
-    def is_frugal(self) -> bool:
-        """Whether it keeps to the windows, whoever asks."""
-        return self._is_spent and not self.is_needed
+        self.is_frugal = False  # its savings are spent, so it keeps to the windows, whoever asks
 
     def start_s(self, share: float) -> float:
         """An instant in the round, from which a full frame lies inside every neighbour's common window."""
@@ -84,13 +79,13 @@ class Windows:
         """Call it at each wake."""
         gained_mj = (self._spare_mw - self.is_open * self._listen_mw) * (timer_s - self._counted_s)
         self._saved_mj, self._counted_s = min(max(self._saved_mj + gained_mj, 0.0), self._most_mj), timer_s
-        self._is_spent = self._saved_mj <= self._is_spent * RESUMING * self._most_mj
+        self.is_frugal = self._saved_mj <= self.is_frugal * RESUMING * self._most_mj
 
     def keep_open(self, from_s: float) -> None:
         self.open_until_s = max(self.open_until_s, from_s + OPEN_ROUNDS * self._round_s)
 
     def stays_open(self, timer_s: float) -> bool:
-        return self.is_needed or (timer_s < self.open_until_s and not self._is_spent)
+        return timer_s < self.open_until_s and not self.is_frugal
 
     def listening(self, timer_s: float, offset_s: float, share: float = SWEEP_SHARE) -> tuple[Window, ...] | None:
         """`offset_s` is the mesh's time less the timer. The second window sweeps for that share of the time."""

@@ -50,6 +50,7 @@ class LinkWatch:
     def hear(self, now_s: float, messages: list[Message]) -> None:
         mapper, ranger = self._mapper, self._ranger
         has_errand = self._detector.look(now_s, messages)
+        has_errand |= not self._planner.is_on_battery and bool(self._detector.to_ping())
         mapper.read(now_s)
         if mapper.is_check_asked:
             mapper.is_check_asked, has_errand = False, True
