@@ -285,7 +285,7 @@ class Incarnation:
         return self.anchors.frame.tags_beside(self.neighbours.peers)
 
     def sought(self) -> set[int]:
-        return self._failure_detector.sought()
+        return set() if self.neighbours.listens else self._failure_detector.sought()
 
     @property
     def is_placed(self) -> bool:

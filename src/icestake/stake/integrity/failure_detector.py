@@ -46,7 +46,7 @@ MOST_LOST = 6  # stakes missed within three hops at once; more are a storm, a pa
 FEW_LOST, CARRY_ON = 3, 0.45  # with more, a pocket must hear this share of a stake's neighbours carry on
 MOST_RUMOURS = 64
 # A ward is a stake of a crowd that has ranged this one, and is not its peer. It may be nobody's, and speak only hourly.
-WARD_BEATS, WARD_SPREAD = UNHEARD_HEARTBEAT_ROUNDS / HEARTBEAT_ROUNDS + 0.5, 2  # its watchers ask one after another
+WARD_BEATS, WARD_SPREAD = UNHEARD_HEARTBEAT_ROUNDS / HEARTBEAT_ROUNDS + 0.5, 1  # its watchers ask one after another
 MOST_WARD_CASES = 3  # at once, so that a crowd that has fallen silent is not jammed with questions
 IN_EARSHOT = 0.9  # of the radio's range: a logged neighbour that was last further off may have drifted away
 # What a record says of a stake. Any other value says that the sender surely misses it, and so many stakes in all.
@@ -221,6 +221,8 @@ class FailureDetector:
         watch.failures, watch.answered_s = 0, now_s
         if not self._is_hung(watch):
             self.quiet.pop(address, None)
+            if tag in self._rumours or (watch.case and watch.case.asked > 1):
+                self._say(tag, HEARD)
             if watch.case or tag in self._cut or tag in self._lost:
                 self._found(tag)
             if (ward := self._wards.get(tag)) and address not in self._neighbours.peers:
@@ -326,8 +328,7 @@ class FailureDetector:
             if watch.case:
                 if watch.case.asked > 1:  # those who heard the question may not hear the answer
                     self._say(tag, HEARD)
-                watch.excused_s = self._now_s + EXCUSED * self._beat_s * 2**watch.excuses
-                watch.excuses += 1
+                self._excuse(watch)
         self._found(tag)
 
     def _take_witness(self, sender: int, tag: int, word: int, watch: _Watch | None) -> None:
@@ -405,7 +406,7 @@ class FailureDetector:
         self._due_s = self._listed_s + beat_s
         self._open_cases()
         if cases := [(watch, watch.case) for watch in self._watches.values() if watch.case]:
-            self._judge(cases)
+            (self._judge_alone if self._neighbours.listens else self._judge)(cases)
         else:
             self._untold.clear()
 
@@ -537,6 +538,23 @@ class FailureDetector:
             elif case.may_have_left and not self._is_together(case, now_s):  # or it would witness each later leaving
                 self._withdraw("cut", watch.address & _TAG)
                 watch.case, watch.excused_s, watch.excuses = None, math.inf, 1
+
+    def _judge_alone(self, cases: list[tuple[_Watch, _Case]]) -> None:
+        """Few heed a crowd's listener, so none would tell it that a link is only out. It counts its own that fail."""
+        now_s, links = self._now_s, sum(bool(each.flat_m) for each in self._watches.values())
+        failed = [watch for watch, case in cases if case.is_sudden and watch.failures >= SURE_PINGS]
+        for watch in failed if len(failed) >= min(max(links / 2, FEWEST_LINKS - 1), FEWEST_IN_A_JAM) else ():
+            self._raise("cut", watch.address)
+        for watch, case in cases:
+            if watch.address & _TAG in self._cut:
+                continue
+            self._due_s = now_s
+            if now_s - case.first_s >= ABSENT * self._beat_s:
+                self._excuse(watch)
+
+    def _excuse(self, watch: _Watch) -> None:
+        watch.case, watch.excused_s = None, self._now_s + EXCUSED * self._beat_s * 2**watch.excuses
+        watch.excuses += 1
 
     def _ask(self, watch: _Watch, case: _Case, missing: int) -> None:
         """`missing` is 0 until the stake is sure of this one."""

@@ -227,9 +227,11 @@ class UnrangedLinks:
 
     def _judge(self, heard: list[_Failure], sound: list[int]) -> None:
         """The chance is loss ** tries, times the ways to pick each link after the first."""
-        if self._neighbours.crowded and self._model.sheet.ranging.answer_bytes:
+        if self._model.sheet.ranging.answer_bytes and self._neighbours.crowded:
             return  # hubs that have run out of bytes answer nobody for some rounds, so only the deadline tells
-        if len(heard) <= MOST_OUTAGES and all(each.heard_s <= each.ripe_s for each in heard):
+        if len(heard) <= MOST_OUTAGES and all(
+            each.heard_s <= each.ripe_s or not each.tries_since_heard for each in heard
+        ):
             return  # each may have lost a few exchanges by chance, and the rest in an outage beside its last frame
         ways = max(len(self._neighbours.peers), 1) ** max(len(heard) - 1, 0)
         share = sum(sound) / (count := sum(sound) + len(sound))
