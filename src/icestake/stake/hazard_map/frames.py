@@ -15,15 +15,19 @@ from icestake.stake.radio.demands import Priority
 
 # Each begins with its sender's standing. GAPS adds links, and SWEPT cells. RECANT is from a new life.
 # CHECK asks the neighbours to range their links, and ASK for the bookings that they sweep for.
-PLAIN, ASK, GAPS, RECANT, CHECK, SWEPT = 0xE0, 0xE4, 0xF0, 0xF4, 0xF8, 0xE8
+PLAIN, ASK, GAPS, RECANT, CHECK, SWEPT = 0xE0, 0xEC, 0xF0, 0xF4, 0xF8, 0xE8
 SERIALS = 4  # in the kind's lowest bits, or a repeat would pass for the radio's duplicate
-FIRST = bytes((PLAIN,))  # frames from this upward are the map's
+_FIRSTS = frozenset(bytes((each,)) for each in range(PLAIN, 0x100)) - {b"\xe4", b"\xe5"}  # those are format bytes
 ROUSING = (Pattern(0, b"\xf0", bytes((GAPS,))),)  # these end a sleep
 FRAMING_BYTES, BODY = 5, slice(1, -4)
 
 
 def _seed(survey: int, area: int) -> int:
     return zlib.crc32(struct.pack("<BI", wire.VERSION, area), survey)
+
+
+def is_of_the_map(frame: bytes) -> bool:
+    return frame[:1] in _FIRSTS
 
 
 def kind_of(frame: bytes) -> int:
@@ -36,7 +40,8 @@ def seal(survey: int, kind: int, body: bytes, serial: int = 0, area: int = 0) ->
 
 
 def is_sound(frame: bytes, survey: int, area: int = 0) -> bool:
-    return frame >= FIRST and len(frame) >= FRAMING_BYTES and zlib.crc32(frame, _seed(survey, area)) == wire.RESIDUE
+    is_whole = is_of_the_map(frame) and len(frame) >= FRAMING_BYTES
+    return is_whole and zlib.crc32(frame, _seed(survey, area)) == wire.RESIDUE
 
 
 class Sender:

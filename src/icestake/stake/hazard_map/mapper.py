@@ -75,10 +75,10 @@ class Mapper:
 
     def sift(self, heard: Sequence[Frame]) -> Sequence[Frame]:
         """Keeps the map's frames, and returns the rest."""
-        if not (own := [frame for frame in heard if frame[1] >= frames.FIRST]):
+        if not (own := [frame for frame in heard if frames.is_of_the_map(frame[1])]):
             return heard
         self._inbox += own * self._is_on
-        return [frame for frame in heard if frame[1] < frames.FIRST]
+        return [frame for frame in heard if not frames.is_of_the_map(frame[1])]
 
     def take(self, readings: Sequence[Reading], now_s: float) -> None:
         """Takes the stake's readings, in which it looks for cracks."""
