@@ -14,4 +14,5 @@ def test_a_stake_that_vanishes_from_a_crowd_is_missed(tmp_path):
         plot.scenario(tmp_path, 150, fault=[plot.fault("crash", 60, None, {"ids": gone})]), tmp_path / "run"
     )
     assert report.scores.usable[58].mean() > 0.5
-    assert set(gone) <= set(report.run.record.table("alarms")["about"].to_pylist())
+    alarms = report.run.record.table("alarms").to_pylist()
+    assert {row["about"] for row in alarms if row["kind"] in ("cut", "lost")} == set(gone)

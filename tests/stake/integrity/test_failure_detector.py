@@ -199,6 +199,7 @@ def test_a_crowd_whose_frames_collide_needs_more_silent_links_for_a_quick_cut(co
     neighbours.crowded, link = True, SimpleNamespace(t_s=0.0)
     for peer in (gone, witness):
         neighbours.peers[peer] = SimpleNamespace(address=peer, slot=0, heard_s=0.0, flat_m=40.0, link=link)
+    neighbours.outranks = lambda *_: True  # it is of the backbone
     beacons = Beacons(1, outbox := Outbox(), model)
     failure_detector = FailureDetector(neighbours, beacons, outbox, alarms, MemoryDisk("s0"), model, 0.0)
     missed = wire.section(wire.MISSING, b"".join(RECORD.pack(10 + each, JUST_MISSED) for each in range(others)))
@@ -209,8 +210,8 @@ def test_a_crowd_whose_frames_collide_needs_more_silent_links_for_a_quick_cut(co
         failure_detector.look(
             number * ROUND_S, [wire.Message(a, 0, 0.0, 0, body, serial=serial) for a, body in bodies.items()]
         )
-        for address in failure_detector.to_ping():
-            failure_detector.note_exchanges(address, 2, number * ROUND_S)
+        for silent in failure_detector.to_ping():
+            failure_detector.note_exchanges(silent, 2, number * ROUND_S)
         outbox.take(outbox.waiting()[0], 200)
     assert ((gone, "cut") in alarms.standing) == is_cut
 
@@ -220,6 +221,7 @@ def test_a_crowd_whose_frames_collide_needs_more_silent_links_for_a_quick_cut(co
 def test_in_a_crowd_only_a_stake_that_was_there_before_can_end_a_cut(teller, stands, is_early):
     neighbours, alarms, (gone, witness, planted) = Neighbours(1, 0, MODEL), Alarms(), (2, 3, 4)
     neighbours.crowded, link = True, SimpleNamespace(t_s=0.0)
+    neighbours.outranks = lambda *_: True  # it is of the backbone
     beacons = Beacons(1, outbox := Outbox(), MODEL)
     failure_detector = FailureDetector(neighbours, beacons, outbox, alarms, MemoryDisk("s0"), MODEL, 0.0)
 

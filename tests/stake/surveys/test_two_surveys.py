@@ -1,12 +1,14 @@
 """Surveys that share a channel, a box and their ids. The new one overhears every frame of the old."""
 
+from itertools import product
+
 import numpy as np
 import pytest
 
 from icestake.engines.firmware import Stake
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
-from icestake.stake.hazard_map.frames import FIRST
+from icestake.stake.hazard_map.frames import is_of_the_map
 from icestake.stake.ports import Frame
 from icestake.stake.radio import wire
 from tests.world import support
@@ -63,4 +65,5 @@ def test_a_survey_is_placed_as_if_the_other_were_not_there(tmp_path, alone, othe
 def test_no_frame_of_a_stake_begins_like_one_of_the_map():
     framer = wire.Framer(1, 0, 0, 0, 48, 0)
     framer.has_gps, framer.spacing = True, 3
-    assert max(framer.frames(b"") + framer.frames(bytes(100))) < FIRST
+    for framer.has_gps, framer.spacing in product((False, True), range(8)):
+        assert not any(map(is_of_the_map, framer.frames(b"") + framer.frames(bytes(100))))
