@@ -18,7 +18,7 @@ from icestake.cli import main
 from icestake.engines.host import client, system
 from icestake.engines.host.capacity import STAKE_BYTES, TWIN_MEMORY_BYTES
 from icestake.engines.host.forkserver.heap import HAS_IMMORTALS
-from icestake.errors import UserError
+from icestake.errors import LaterError, UserError
 from icestake.record.reader import Record
 from icestake.storage.salvage import salvage
 from icestake.storage.sqlite import disk_path, read_disk
@@ -152,6 +152,8 @@ def test_nothing_is_left_running_and_nothing_published_is_lost(tmp_path, how):
     assert how == "kill" or not list((tmp_path / "run" / "journal").iterdir())
     with pytest.raises(UserError, match="was killed" if how == "kill" else "has ended"):
         client.ask(tmp_path / "run", "s0")
+    with pytest.raises(LaterError):  # exit 75, since `run --resume` can take it
+        client.submit(tmp_path / "run", "s0", "s2", 80.0, "tape")
 
 
 @pytest.fixture(scope="module")

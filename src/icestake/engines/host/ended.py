@@ -7,6 +7,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from icestake.errors import LaterError, UserError, noted_in
+from icestake.files import FINISHED_FILE
 from icestake.record.machines import reports_in
 from icestake.record.reader import Record
 from icestake.storage.holdings import not_in, read_holdings
@@ -38,6 +39,8 @@ def answer_from_record(run: Path, stake: str, peer: str, range_m: float, key: st
     is_taken = any(len(named(rows)) for rows in chain([holdings.table], Record(run).batches("acks")))
     ends, scenario = {stake, peer}, load_run_scenario(run)
     has_both_disks = ends <= set(holdings.stakes) - set(holdings.from_backup)
+    if not (is_taken or (run / FINISHED_FILE).exists()) and ends <= set(scenario.stakes.ids):
+        raise LaterError(f"the run in {run} was stopped before its end. Go on with `run --resume`, and submit again")
     is_shown = has_both_disks and _had_whole_disks_to_the_end(run, scenario.rounds * scenario.round_s - _ROUNDING_S)
     if is_lone or is_taken or is_shown or not ends <= set(scenario.stakes.ids):
         raise UserError(ended)
