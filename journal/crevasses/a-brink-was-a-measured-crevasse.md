@@ -15,12 +15,24 @@ If the two differ by 3.5 errors, and at the speed bound could give half of the l
 | onto 10 degrees at 2 m a day | 5 | 3, of 0.1 to 0.2 m |
 | a true crevasse on an even slope | 9 | 9 |
 
-**What no ranges can tell.** From 5 to 10 degrees, a link reads 1.2% longer. That is 0.5 m, as much as its own bias, so a few links do not show it. And a surface that really stretches between two rows has the ranges of a gap (R39).
+**The second fix turns the question round.** A second reader (a model) pointed out that a line which is only `suspected` closes the same ground. So a line is now measured only if a brink is ruled out, in one of two ways.
+Either the greatest difference of slope that its links allow (three errors), at the speed that its stakes really have, gives under half its rate. Or its two front rows' places have parted by three errors since the first search.
+
+| staged, on days 12 and 30 | lines | measured, with the slopes allowed one error | with three, and the places' error taken from their scatter | the same on fresh seeds |
+| --- | --- | --- | --- | --- |
+| brinks of 10 to 25 degrees | 48 lists | 9 | 0 | 0 of 32 lists |
+| true crevasses of 0.3 to 0.6 m, opening by 1.5 to 3% of the ice's speed | 18 | 18 | 1 | 0 of 12 |
+| the same at 0.8 to 1.5 m | 12 | 12 | 7 | 2 of 12 |
+
+**The cost is the last two rows.** Such a crevasse is listed, barred and given its right value, but its interval starts at 0. Staged places are off by 0.8 m in each axis, afresh at each search, and real ones by about 0.3 m, so real surveys should lose less. That is not measured.
+The stakes' own altitudes in the record would settle a brink at once, and are the better design. With fixed altitudes the places part at a brink too, and nothing can tell.
+
+**What ranges alone cannot tell.** From 5 to 10 degrees, a link reads 1.2% longer. That is 0.5 m, as much as its own bias, so a few links do not show it. And a surface that really stretches between two rows has the ranges of a gap (R39).
 `icestake crevasses` now says that under every list.
 
 | option | |
 | --- | --- |
-| Ask that the stakes' places part too | They are good to 0.3 m, so no crevasse under about 0.8 m could be called measured. Not built. |
+| Ask that the stakes' places part too | They are good to 0.3 m, so no crevasse under about 0.8 m could be called measured. Built, but only where the slopes leave doubt. |
 | Use the elevation model | Many surveys have none. Not built. |
 
-**Tests.** `test_a_line_on_a_brink_is_only_suspected` and `test_a_crevasse_on_an_even_slope_is_measured`.
+**Tests.** `test_a_line_on_a_brink_is_only_suspected` and `test_a_crevasse_on_an_even_slope_is_measured_once_its_stakes_places_have_parted`.

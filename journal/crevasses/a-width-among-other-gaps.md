@@ -1,8 +1,6 @@
 # A width among other gaps read half the truth
 
-Entry: new
-
-It narrows R42.
+Entry: R42
 
 **Problem.** A width was what the banks had parted by beyond the flow, and the fit takes unlisted gaps beside a line for stretching. [Earlier work](lines-that-rough-ice-draws.md#widths-that-read-low) had raised only the top of the interval.
 `python -m benchmarks.widths` now stages gaps of 1.2 to 2.5 m. With a gap in every lane, 15 of 20 values were under two thirds of the truth, and the least was 0.21 of it.
@@ -27,6 +25,8 @@ The middle column is from the first four to twelve seeds, before the cap below w
 
 **Cost.** A lone, faint gap on ice that really stretches reads high, by up to 47% on those seeds. The ranges cannot tell it from a field, and it is the safer error.
 
-**Left.** One short gap in shear, of the 67 lines, still read 0.39 of its width.
+**A short gap on a long line.** One short gap in shear, of the 67 lines, still read 0.39 of its width. Its faint line ran far past its tips, so most of the short links crossed sound ice.
+The value now goes by the seven short links side by side that have grown most. That line reads 0.74, and the three next worst of 23 went from 0.70, 0.72 and 0.87 to 0.81, 0.76 and 0.97.
+On six fresh seeds of each kind, all 47 lines read from 0.73 to 1.41 of the truth, and all their intervals held.
 
 **Test.** `test_a_width_reads_neither_low_among_other_gaps_nor_high_on_ice_that_stretches`.

@@ -10,7 +10,7 @@ from icestake.cli._field import OUT_FILE, at_option, describe, printable, progre
 
 _LINKS_SHOWN = 15
 _CANNOT_TELL = (
-    "Ranges cannot tell a gap from ice that stretches between the same two rows of stakes, as at a gentle brink.\n"
+    "Ranges cannot tell a gap from ice that stretches between the same two rows of stakes.\n"
     "Only a crew can. A suspected line may also come of moved stakes, rough ice or a change of slope."
 )
 

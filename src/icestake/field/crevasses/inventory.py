@@ -346,7 +346,7 @@ class Inventory:
 
     def _gauges(self, stock: Stock) -> tuple[list[Entry], Callable[[Entry], list[Gauge]]]:
         """An entry has one for each of its stretches."""
-        _, t_s, _, known_xy, _ = stock.searches[-1]
+        _, t_s, _, known_xy, *_ = stock.searches[-1]
         if not stock.entries:
             return [], lambda _: []
         ranging = self._ranging_at(t_s)

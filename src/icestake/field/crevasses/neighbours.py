@@ -1,9 +1,11 @@
 """How wide a gap may be if the ice beside it does not stretch, but has gaps of its own that are not listed."""
 
 import numpy as np
+import shapely
 
 from icestake.field.crevasses.opening_rate import Banks, Links
 
+_STRETCH_LINKS = 7  # side by side. A faint line may be drawn far past the tips of its gap
 _SQUARE = 0.6  # the least cosine between a link and the line's normal
 _WIDEST = 0.75  # the quantile of the links that stands for the widest part
 _FEWEST_LINKS = 6
@@ -25,4 +27,7 @@ def whole_parting(banks: Banks, links: Links) -> tuple[float, float]:
     strain = np.linalg.lstsq(terms * weight[:, None], links.change * weight)[0]
     left = links.change - terms @ strain + max(strain[0], 0) * length_m * cosine**2
     parted, deep_m = left[is_square] / cosine[is_square], (length_m * cosine)[is_square]
-    return float(np.median(parted[deep_m <= np.median(deep_m)])), float(np.quantile(parted, _WIDEST))
+    along_m = shapely.line_locate_point(banks.line, shapely.points((banks.xy[a] + banks.xy[b])[is_square] / 2))
+    short = parted[is_short := deep_m <= np.median(deep_m)][np.argsort(along_m[is_short])]
+    stretches = np.lib.stride_tricks.sliding_window_view(short, min(_STRETCH_LINKS, len(short)))
+    return float(np.median(stretches, axis=1).max()), float(np.quantile(parted, _WIDEST))

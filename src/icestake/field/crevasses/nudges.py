@@ -18,6 +18,7 @@ _RATE_M_PER_DAY = 0.3  # the standard deviation of a rate that no readings show
 _MODEL_ERROR_M = 0.06  # a change of pace bends a link's line
 _STEP_SIGMAS, _LEAST_M, _MOST_M = 2.5, 0.25, 2.5  # wider moves are found link by link
 _FEWEST, _LEAST_SHARE = 4, 0.05  # of the links within a bank, besides those of the two stakes with most
+_FEWEST_IF_NARROWED = 1  # since a gap seldom narrows at once
 _WIDEST = 0.9  # the quantile of some steps that stands for the widest
 
 
@@ -36,12 +37,14 @@ def find_nudges(banks: Banks, links: Histories, sigma_m: float) -> tuple[list[Nu
         # What goes the way of the links across may be a gap beside this one, or this one's own, if it is misdrawn.
         way = np.sign(sigmas[:, is_across].sum(axis=1, keepdims=True))
         is_against = has_stepped & ~is_across & (np.sign(step_m) != way)
-        clearness = np.where(is_against.sum(axis=1) >= _FEWEST, (sigmas**2 * has_stepped).sum(axis=1), 0.0)
+        clearness = np.where(is_against.sum(axis=1) > 2, (sigmas**2 * has_stepped).sum(axis=1), 0.0)
         while clearness.any():
             at = clearness.argmax()
             clearness[np.abs(times_s - times_s[at]) < _NEAR_S] = 0
             least = max(_FEWEST, _LEAST_SHARE * (np.isfinite(error_m[at]) & ~is_across).sum())
             is_small = np.quantile(np.abs(step_m[at, has_stepped[at]]), _WIDEST) < _MOST_M
+            if way[at, 0] < 0 and (has_stepped[at] & is_across).sum() >= _FEWEST:
+                least = _FEWEST_IF_NARROWED
             if is_small and _less_two_stakes(own.a[is_against[at]], own.b[is_against[at]]) >= least:
                 size_m = np.quantile(way[at] * step_m[at, is_across], _WIDEST)
                 nudges.append(Nudge(float(times_s[at]), float(way[at, 0] * max(size_m, 0))))

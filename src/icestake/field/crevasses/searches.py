@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 import shapely
 
-from icestake.field.crevasses.brinks import brink_m_per_day
+from icestake.field.crevasses.brinks import Travel, may_be_a_brink
 from icestake.field.crevasses.cuts import find_cuts, rim, uncut
 from icestake.field.crevasses.detect import Sighting, find_crevasses
 from icestake.field.crevasses.drift import eves_of_replanting_s, eves_of_straying_s
@@ -45,6 +45,7 @@ class Search(NamedTuple):
     xy: np.ndarray
     known_xy: np.ndarray  # also for those that have lost their place since then, as a stake does when it is moved
     replanted_s: np.ndarray  # for each stake, the last search before it outran the ice; or minus infinity
+    travel: Travel
 
 
 def search_times(until_s: float) -> list[float]:
@@ -88,22 +89,23 @@ def searches_up_to(
 
 def _following(last: Search | None, t_s: float, xy: np.ndarray, m_per_day: float) -> Search:
     if last is None:
-        return Search(0.0, t_s, xy, xy, np.full(len(xy), -np.inf))
+        return Search(0.0, t_s, xy, xy, np.full(len(xy), -np.inf), Travel(np.zeros_like(xy), np.zeros(len(xy))))
     known_xy = xy.copy()
     fill_places(known_xy, last.known_xy)
     has_outrun = np.hypot(*(xy - last.xy).T) > m_per_day * (t_s - last.t_s) / DAY_S + _OUTRAN_M
-    return Search(last.t_s, t_s, xy, known_xy, np.where(has_outrun, last.t_s, last.replanted_s))
+    travel = last.travel.after(xy - last.xy, (t_s - last.t_s) / DAY_S, ~has_outrun)
+    return Search(last.t_s, t_s, xy, known_xy, np.where(has_outrun, last.t_s, last.replanted_s), travel)
 
 
 def sight(ranging: Ranging, search: Search, range_m: float, around: np.ndarray | None = None) -> list[list[Sighting]]:
     """What each way of looking shows. `around` narrows those by rates to the surroundings of these links."""
-    (since_s, t_s, xy, known_xy, _), links = search, ranging.links
+    (since_s, t_s, xy, known_xy, *_), links = search, ranging.links
     cuts, moved, steps = find_cuts(ranging, t_s, known_xy, range_m)
     ranging = ranging._replace(steps=uncut(ranging.steps, cuts))
     by_rates = _through_nudges(ranging, cuts, steps, search, range_m, around)
     is_holed = _holed(cuts.take(cuts.t_s > t_s - MONTH_DAYS * DAY_S), links, len(xy))
     by_rates = [[_doubted_among(each, is_holed) for each in found] for found in by_rates]
-    by_rates = [[_doubted_on_a_brink(each, ranging, t_s) for each in found] for found in by_rates]
+    by_rates = [[_doubted_on_a_brink(each, ranging, search) for each in found] for found in by_rates]
     sighted = [each for found in by_rates for each in found]
     gaps = find_gaps(ranging, since_s, t_s, xy, range_m, sighted)
 
@@ -133,8 +135,8 @@ def _doubted_among(sighting: Sighting, is_holed: np.ndarray) -> Sighting:
     return sighting._replace(is_faint=True) if has_holes and sighting.strength < _HOLES_STRENGTH else sighting
 
 
-def _doubted_on_a_brink(sighting: Sighting, ranging: Ranging, t_s: float) -> Sighting:
-    is_explained = 2 * brink_m_per_day(sighting.banks, ranging, t_s) > sighting.m_per_day.value
+def _doubted_on_a_brink(sighting: Sighting, ranging: Ranging, search: Search) -> Sighting:
+    is_explained = may_be_a_brink(sighting, ranging, search.travel, search.t_s)
     return sighting._replace(is_faint=True) if is_explained else sighting
 
 
