@@ -74,8 +74,9 @@ class Voucher:
         for parcel in self._parcels:
             self._shipper.withdraw(parcel)
         self._parcels = standings.pack(standing, *self._origin, self._model, most_bytes)
+        is_news = self._is_urgent or self._safe_s <= self._void_s > -math.inf  # the office has none that holds
         for parcel in self._parcels:
-            self._shipper.send(parcel, self._is_urgent or not is_repeat, self._is_urgent)
+            self._shipper.send(parcel, is_news or not is_repeat, is_news)
         self._sent_s, self._is_urgent, self._has_news = standing.t_s, False, False
         self._daily_s = periods.STANDING_S if is_repeat else self._daily_s
         self._told = [each for each in self._told if now_s - each.t_s < 1.5 * periods.KEPT_S] + [standing]
