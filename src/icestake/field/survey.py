@@ -72,7 +72,7 @@ from icestake.record.uncollected import LogFills
 from icestake.stake.clock.logbook import UNKNOWN_DOWNTIME_S
 from icestake.stake.ledger.records import FIRST_NOTICED
 from icestake.stake.ports import DAY_S, DataSheet
-from icestake.stake.uplink.periods import fresh_s, lease_s, row_s
+from icestake.stake.uplink.periods import fresh_s, held_s, lease_s
 from icestake.times import time_text, when_text
 from icestake.world.run_folder import KEPT_FOLDER, SCENARIO_FOLDER, read_run
 
@@ -127,7 +127,7 @@ class Survey:
         self.has_stopped = is_idle and not run.complete
         self.latest_s = max(math.ceil(min(self.record.last_t_s, written_s) / self.round_s), 1) * self.round_s
         self.news = News(run) if is_office(runs[0]) else None
-        swept_s = sum(each(self.round_s) for each in (fresh_s, row_s, lease_s))  # the age of a fresh bit's estimate
+        swept_s = sum(each(self.round_s) for each in (fresh_s, held_s, lease_s))  # the age of a fresh bit's estimate
         self.beat_s = swept_s / SILENT_ROUNDS if self.news else self.round_s  # silence counts in these
         self.behind_s = behind_s(run, runs[0], now_s)
         self.present_s = present_s(run, runs[0], now_s, self.latest_s)

@@ -19,7 +19,7 @@ from icestake.record.tables import SCHEMAS
 from icestake.stake.ports import Reading, address
 from icestake.stake.sweep import runs
 from icestake.stake.uplink import parcels, record, standings, words
-from icestake.stake.uplink.periods import fresh_s
+from icestake.stake.uplink.periods import fresh_s, held_s
 from icestake.storage.holdings import HELD, held_table
 from icestake.storage.reading_ids import stems
 
@@ -195,7 +195,8 @@ class Intake:
         rows, common = self._rows, {"t_s": standing.t_s, "stake": self._ids[origin], "received_s": received_s}
         gateway = None if received_s is None else label.stake
         word = {"complete": not standing.total, "number": number, "items": standing.total, "gateway": gateway}
-        rows["estimates"].append(common | standing.estimate(fresh_s(label.round_s)).as_row() | word)
+        estimate = standing.estimate(fresh_s(label.round_s), 0.0 if number is None else held_s(label.round_s))
+        rows["estimates"].append(common | estimate.as_row() | word)
         known = [item for item in standing.items if self._knows(item.about)]
         for t_s, about, kind, raised in known:
             item = {"about": self._ids[about], "kind": kind, "raised": raised}

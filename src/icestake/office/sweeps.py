@@ -8,7 +8,7 @@ import pyarrow.compute as pc
 
 from icestake.record.tables import ELLIPSE
 from icestake.stake.sweep import runs
-from icestake.stake.uplink.periods import KEPT_S, row_s
+from icestake.stake.uplink.periods import KEPT_S, ROW_S
 
 AGES_S = 2.0**33  # more than any parcel's time, so that a stake and a time make one sortable number
 
@@ -42,7 +42,7 @@ def swept_estimates(sweeps: pa.Table, estimates: pa.Table) -> pa.Table:
     )
     good = np.flatnonzero(is_good & (told_s[newest] >= np.maximum(bits.since_s, bits.t_s - KEPT_S)))
     good = good[np.argsort(-bits.t_s[good], kind="stable")]
-    good = good[np.unique(bits.number[good] * AGES_S + bits.t_s[good] // row_s(0.0), return_index=True)[1]]
+    good = good[np.unique(bits.number[good] * AGES_S + bits.t_s[good] // ROW_S, return_index=True)[1]]
     good = good[bits.t_s[good] > told_s[newest[good]]]
     return _carried(standings.take(newest[good]), sweeps.take(bits.row[good])).sort_by("t_s")
 

@@ -56,6 +56,7 @@ class Calls:
         self._turns = number
         self._neighbours: dict[int, _Neighbour] = {}  # the nearest, by their numbers
         self._called = 0  # the distance by that call alone
+        self.has_returned = False  # a call has come after two that did not, until the caller resets this
         self.is_gateway = False  # with an uplink that works, so it heeds no other
 
     @property
@@ -106,6 +107,7 @@ class Calls:
         if newest - call.version > KEPT_SWEEPS or distance >= MOST_HOPS or (own and call.version < own.version):
             return
         if not own or call.version > own.version:
+            self.has_returned |= not own or call.version > own.version + 2 * CALL_SWEEPS
             self._called_s, own = now_s, call._replace(distance=self._kept(call.distance))
         elif call.distance < own.distance and now_s == self._called_s:  # later, its children have its word
             own = call

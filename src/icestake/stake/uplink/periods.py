@@ -6,6 +6,7 @@ from icestake.stake.sweep.timing import Sweep
 CALL_SWEEPS = 3  # from one call to the next
 STANDING_S = DAY_S  # a stake repeats its standing so often ...
 KEPT_S = 2 * STANDING_S  # ... and the office uses one for so long
+ROW_S = 1800.0  # the office keeps one estimate of each stake for each such span
 _LEASE_SWEEPS = 2.25  # one may be missed, and an import may be a quarter of a period late
 
 
@@ -28,6 +29,6 @@ def fresh_s(round_s: float) -> float:
     return max(1800.0, 30 * round_s)
 
 
-def row_s(round_s: float) -> float:
-    """The office keeps an estimate of each stake for each such span."""
-    return max(3 * period_s(0.0), period_s(round_s))
+def held_s(round_s: float) -> float:
+    """A bit vouches that the stake's region stays in its circle for so long after the sweep."""
+    return max(ROW_S, lease_s(round_s))

@@ -91,6 +91,9 @@ class Reporter:
             self._begin(now_s)
         self._now_s, self._fill = now_s, self._fill if output.fill is None else output.fill
         calls.review(now_s)
+        if calls.has_returned:
+            calls.has_returned = False
+            self._voucher.repeat()
         if self._is_gateway:
             quiet_s = now_s - self._receipted_s
             calls.call(self._agenda.mesh_s, quiet_s <= max(UPLINK_S, UPLINK_ROUNDS * self._model.round_s))

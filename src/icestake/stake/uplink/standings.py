@@ -5,6 +5,7 @@ It is whole in itself, so the office needs no earlier one. Each later bit of the
 
 import math
 import zlib
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
@@ -38,10 +39,13 @@ class Standing(NamedTuple):
         place = self.place_at(t_s)
         return max(abs(complex(x, y) - place) + max(a, b) for x, y, a, b, _ in estimate.region)
 
-    def estimate(self, age_s: float) -> Estimate:
+    def estimate(self, age_s: float, held_s: float) -> Estimate:
+        """The circle is known to hold for `held_s` more, so it has that much growth as slack."""
         (x, y), (vx, vy) = ((each.real, each.imag) for each in (self.place, self.velocity))
         circle = Ellipse(x, y, self.radius_m, self.radius_m, 0.0)
-        return Estimate(int(self.t_s), age_s, x, y, vx, vy, self.growth_m_per_s, (circle,))
+        return Estimate(
+            int(self.t_s), age_s, x, y, vx, vy, self.growth_m_per_s, (circle,), self.growth_m_per_s * held_s
+        )
 
 
 def rounded(t_s: float, estimate: Estimate, model: Model) -> Standing:
@@ -53,9 +57,10 @@ def rounded(t_s: float, estimate: Estimate, model: Model) -> Standing:
     return _unpack_state(_pack_state(whole, model), model)
 
 
-def widened(standing: Standing, most_m: float) -> Standing:
-    """With the largest radius up to that which a parcel can hold, but no smaller than it was."""
-    return standing._replace(radius_m=max([standing.radius_m, *(each for each in _RADII_M if each <= most_m)]))
+def widened(standing: Standing, least_m: float, most_m: float) -> Standing:
+    """With the largest radius up to `most_m` that a parcel can hold, but with at least `least_m`."""
+    code = max(bisect_right(_RADII_M, most_m) - 1, bisect_left(_RADII_M, least_m))
+    return standing._replace(radius_m=_RADII_M[min(code, len(_RADII_M) - 1)])
 
 
 def pack(standing: Standing, address: int, number: int | None, model: Model, most_bytes: int) -> list[bytes]:
@@ -107,8 +112,8 @@ def _unpack_items(data: bytes, t_s: float) -> Iterable[Item]:
 def _pack_state(standing: Standing, model: Model) -> bytes:
     steps = (standing.place - model.origin) / (_PLACE_UNITS * model.position_unit_m)
     pace = standing.velocity / model.bound_m_per_s * _SPEED_STEPS + _STILL
-    radius = sum(each < standing.radius_m for each in _RADII_M)
-    growth = sum(each * model.bound_m_per_s < standing.growth_m_per_s for each in _GROWTHS)
+    radius = bisect_left(_RADII_M, standing.radius_m)
+    growth = bisect_left(_GROWTHS, standing.growth_m_per_s / model.bound_m_per_s)
     return _STATE.pack(standing.t_s, steps.real, steps.imag, pace.real, pace.imag, radius, growth)
 
 
