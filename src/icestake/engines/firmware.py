@@ -6,11 +6,9 @@ import numpy as np
 
 from icestake.engines.compiling import run_compiled
 from icestake.engines.script import Script
-from icestake.stake.bootstrap.hinge import solve_hinge
 from icestake.stake.bootstrap.outpost import place_outpost
 from icestake.stake.bootstrap.patch import unpack_patch
 from icestake.stake.bootstrap.path_lengths import hop_noise
-from icestake.stake.bootstrap.pose import Pose
 from icestake.stake.bootstrap.resection import has_news
 from icestake.stake.bp import strain
 from icestake.stake.bp.mode import Mode, coast
@@ -31,7 +29,6 @@ _PLACES += [-80 + 0j, -125 + 25j, -125 - 25j]  # a neck, and two stakes behind i
 _WITH_GPS = (1, 3, 5)
 _ROUNDS = 24
 _BOX = (-1e3, -1e3, 1e3, 1e3)
-_HINGE = [-10 + 0j, 10 + 0j, 50 + 30j, 50 - 30j, -50 + 30j, -50 - 30j]  # a neck, its near side and its far side
 
 
 def warm_up(is_frugal: bool = False) -> Script:
@@ -41,7 +38,6 @@ def warm_up(is_frugal: bool = False) -> Script:
 
 def _rehearse() -> Script:
     """Lets a few imaginary stakes find themselves, which runs every kernel once."""
-    _solve_a_hinge()
     _place_an_outpost()
     drawing.draw(np.zeros((1, drawing.COLUMNS)), 0.0, 0.0, 0.0, 0.0, np.zeros((drawing.SIDE,) * 2))  # booked ones do
     mahalanobis2(1.0, 0.0j, 0.0j)  # only stakes whose evidence disagrees call it from Python
@@ -72,17 +68,6 @@ def _rehearse() -> Script:
                 inboxes[j] += [Frame(now_s, payload) for payload in payloads]
     stakes[0].speak([None for _ in stakes[0].listen(DAY_S, [], [])])  # after a long silence
     return script
-
-
-def _solve_a_hinge() -> None:
-    """The rehearsal's neck has too few stakes around it for that."""
-    model, lists = model_of(DataSheet(), _BOX, 60.0), b""
-    for owner in (0, 1):
-        ranges = {tag: abs(place - _HINGE[owner]) for tag, place in enumerate(_HINGE) if tag != owner}
-        lists += Neighbours(owner, 0, model).pack_list(ranges).words
-    near, far = ({tag: (_HINGE[tag], 0.1) for tag in side} for side in ((0, 1, 2, 3), (0, 1, 4, 5)))
-    guess = Pose(0j, (0j, 0j), (1 + 0j, 1 + 0j), 1.0, 0.01, 0.0, 0.0)
-    solve_hinge(guess, near, far, lists, 1.0, model)
 
 
 def _place_an_outpost() -> None:

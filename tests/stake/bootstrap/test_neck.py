@@ -65,12 +65,6 @@ def test_a_pose_needs_no_belief():
     assert_two_tight_lobes(net.run(30), far)
 
 
-def test_the_links_second_and_third_readings_firm_the_hinge():
-    net, far = spur_net(neck=7)
-    turns_rad2 = [net.run(rounds).stakes[far[0]].anchors.neck.pose.turn_rad2 for rounds in (20, 45)]
-    assert turns_rad2[1] < 0.95 * turns_rad2[0]
-
-
 def test_a_restarted_spur_finds_both_images_again():
     net, far = spur_net()
     net.run(25)
@@ -122,7 +116,7 @@ def test_only_stakes_near_or_behind_the_neck_send_poses_and_they_fall_quiet(seed
         return frames
 
     net.tamper = note
-    net.run(240)  # the hinge is solved anew until the links have their third readings
+    net.run(240)
     assert {size for _, _, size in sent} == {28}
     heard = [when for when, name, _ in sent if name == far[0]]
     first = sum(when < 20 for when in heard)
@@ -188,14 +182,12 @@ def test_a_pose_puts_a_point_in_the_same_places_from_any_frame(places, headings,
 
 
 @given(st.tuples(place, place), st.tuples(turn, turn), turn, place, st.sampled_from(HANDS), place)
-def test_a_pose_follows_a_map_of_the_world_and_back(places, headings, rotation, shift, flip, point):
-    pose, link = pose_at(places, headings), np.zeros(LINK_FIELDS, complex)
-    link[[ROTATION, SHIFT, FLIP]] = rotation, shift, flip
+def test_a_pose_follows_a_map_of_the_world(places, headings, rotation, shift, flip, point):
+    pose = pose_at(places, headings)
     mapped = pose.onto(rotation, shift, flip)
     for hand in HANDS:
         there = pose.in_world(hand, point)
         assert mapped.in_world(hand ^ flip, point) == pytest.approx(rotation * handed(flip, there) + shift, abs=1e-6)
-        assert mapped.behind(link).in_world(hand, point) == pytest.approx(there, abs=1e-6)
 
 
 def test_averaging_leaves_out_a_stray_pose_and_gains_no_confidence():

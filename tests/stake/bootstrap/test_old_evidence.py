@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from icestake.stake.bootstrap.leaps import Leaps
-from icestake.stake.bootstrap.path_lengths import BASELINE_FIELDS, PX, ROAD, SURVEYED
+from icestake.stake.bootstrap.path_lengths import BASELINE_FIELDS, ROAD
 from icestake.stake.gnss.beacons import PATH, X
 from icestake.stake.ports import address
 from icestake.stake.radio.neighbours import tag_of
@@ -23,23 +23,11 @@ def test_a_link_leaves_the_lists_while_its_other_end_disowns_it():
     assert len(frame.joined_lists()) == size
 
 
-@pytest.mark.parametrize(
-    ("leap_m", "length_m", "road_m", "surveyed_s", "is_echo"),
-    [
-        (50.0, 100.0, 300.0, 0.0, True),
-        (2.0, 100.0, 300.0, 0.0, False),
-        (50.0, 100.0, 120.0, 0.0, False),
-        (50.0, 150.0, 300.0, 0.0, False),
-        (50.0, 100.0, 300.0, 700.0, False),
-    ],
-)
-def test_after_a_leap_a_longer_road_must_bring_news(leap_m, length_m, road_m, surveyed_s, is_echo):
+@pytest.mark.parametrize(("leap_m", "road_m"), [(50.0, 120.0), (2.0, math.inf)])
+def test_a_gps_stake_that_leaves_its_track_is_noticed_once(leap_m, road_m):
     beacons, baselines = np.zeros((6, 10)), np.full((6, BASELINE_FIELDS), math.inf)
-    beacons[1:, PATH], baselines[0] = math.inf, 0.0
-    baselines[0, [PX, ROAD]] = 100.0, 120.0
+    beacons[1:, PATH], baselines[0, ROAD] = math.inf, 120.0
     leaps = Leaps(beacons, MODEL)
-    leaps.look(beacons, baselines, 0j)
+    leaps.nearest_m(baselines)
     beacons[0, X] += leap_m
-    leaps.look(beacons, baselines, 0j)
-    baselines[0, [PX, ROAD, SURVEYED]] = length_m, road_m, surveyed_s
-    assert leaps.is_echo(0, baselines[0], 0j, 600.0) == is_echo
+    assert [leaps.nearest_m(baselines) for _ in range(2)] == [road_m, math.inf]

@@ -42,7 +42,7 @@ def publisher(modes, model=MODEL, mirrored=False, behind_neck=False, fixed_s=mat
     anchors.unexcluded_m = lambda now_s: 0.0
     anchors.is_vouched, anchors.disputes = lambda now_s: True, SimpleNamespace(offset_m=0.0)
     anchors.frame, anchors.images = SimpleNamespace(may_be_mixed=False, is_wary=False), [Gaussian(0j, 0.0, 0j)]
-    anchors.neck = SimpleNamespace(offset_m=0.0, play_m=lambda images: 0.0, is_free=False)
+    anchors.neck = SimpleNamespace(offset_m=0.0, play_m=lambda images: 0.0, is_free=lambda is_confirmed: False)
     slip = SimpleNamespace(ranged_s=None, m2=0.0, resume=lambda evidence_s: None)
     return Publisher(belief, slip, anchors, model, 0.0, frozenset(without)), slip
 
@@ -233,7 +233,7 @@ TROUBLES = {
     "unexcluded": lambda each, mode: setattr(each._anchors, "unexcluded_m", lambda now_s: 20.0),
     "dispute": lambda each, mode: setattr(each._anchors.disputes, "offset_m", 9.0),
     "neck": lambda each, mode: setattr(each._anchors.neck, "play_m", lambda images: 12.0),
-    "obstacle": lambda each, mode: setattr(each._anchors.neck, "is_free", True),
+    "obstacle": lambda each, mode: setattr(each._anchors.neck, "is_free", lambda is_confirmed: True),
     "new_place": lambda each, mode: setattr(each._belief, "age", 0),
     "unchecked_receivers": lambda each, mode: setattr(each._anchors, "is_vouched", lambda now_s: False),
 }

@@ -5,7 +5,7 @@ import math
 
 import numpy as np
 
-from icestake.stake.bootstrap.leaps import LENGTHENED, Leaps
+from icestake.stake.bootstrap.leaps import Leaps
 from icestake.stake.bootstrap.local_frame import LocalFrame
 from icestake.stake.bootstrap.path_lengths import (
     BASELINE_FIELDS,
@@ -45,7 +45,8 @@ YOUNG_ROUNDS = 13  # a first baseline rests on the first parent to be heard, so 
 FIRMED = 0.92
 RESEND = 0.25  # chi-square of a change that is worth sending
 HOST_ROUNDS, HOST_RANGES = 10, 2.0  # a GPS stake that has been known this long, and is this near, may be an outpost
-HELD_ROUNDS = 14  # how long a road that has lengthened is refused after a move
+HELD_ROUNDS = 14  # how long a road that has lengthened is refused after a move ...
+LENGTHENED = 0.5  # ... by this share of the radio's range. A turn round a loop adds more, and a change of parents less
 LOOSE_ROAD, EXTRA_ROADS = 6.0, (1.0, 3.5)  # its road is longer by this many deviations, within these radio ranges
 
 _BITS = np.array([24, 6, 22, 22, 10, 10, 10, 14, 10, 8])  # tag, frame, x, y, major, minor, angle, road, round, nominal
@@ -179,7 +180,6 @@ class Baselines:
             self._offers[slot] = self.own[slot] = self._sent[slot] = math.inf
             self._heard[slot], self._least_m[slot] = -1, math.inf
             self._held_until.pop(slot, None)
-            self._leaps.forget(slot)
             self._new_until[slot] = self._neighbours.round + HOST_ROUNDS
             self._first_beacon = min(self._first_beacon, self._neighbours.round)
             self._dirty |= 1 << slot
@@ -195,8 +195,7 @@ class Baselines:
         if self._beacons.replaced or self._new_until:
             self._review_new()
         frame, neighbours, model = self._frame, self._neighbours, self._model
-        me = complex(frame.patch.points[0]) if frame.patch else 0j
-        leap_road_m = self._leaps.look(self._beacons.table, self.own, me) if self._beacons.changed else math.inf
+        leap_road_m = self._leaps.nearest_m(self.own) if self._beacons.changed else math.inf
         if leap_road_m < PATCH_RANGES * model.range_m and not self._beacons.is_down_to_two:
             frame.doubt_silence(of_a_group=True)
         for slot, until in self._held_until.items():
@@ -233,9 +232,7 @@ class Baselines:
                 own[V] += frame.stretch.excess_m**2 * (0 < own[ROAD] < math.inf)  # for the stakes beyond such radios
                 if is_listed and self._may_host(slot):
                     self._host(beacon, complex(frame.patch.points[0]))
-            if self._is_held_down(slot) or self._leaps.is_echo(
-                slot, own, me, self._beacons.latest_round * model.round_s
-            ):
+            if self._is_held_down(slot):
                 own[ROAD] = math.inf
             if own[ROAD] == math.inf:
                 self._withdraw(beacon)

@@ -7,9 +7,8 @@ from typing import NamedTuple
 import numpy as np
 
 from icestake.stake.bootstrap.baselines import Baselines
-from icestake.stake.bootstrap.hinge import overlay, solve_hinge
 from icestake.stake.bootstrap.local_frame import LocalFrame
-from icestake.stake.bootstrap.patch import LINK_FIELDS, NOISE, ROTATION, Patch, align, moved_into, shared_line
+from icestake.stake.bootstrap.patch import NOISE, Patch, shared_line
 from icestake.stake.bootstrap.path_lengths import ROAD
 from icestake.stake.bootstrap.pose import HANDS, Pose, handed
 from icestake.stake.core.arrays import Floats
@@ -24,8 +23,6 @@ RANGE_MISS = 0.15  # of the radio's range: few NLOS paths are longer
 TIP_TURN = 1.5  # measured: a patch at a tip of the ice turns this much more, in variance, than its anchors say
 ROAD_PER_RAD = 30.0  # radio ranges: a loose crossing counts as further from the neck, so it listens to firmer ones
 ON_THE_LINE = 2.0  # ... as does one by way of a peer on the line, whose patch can fold there
-SECOND_HAND = 2.0  # of the road and the variances, unless the stake is on the neck itself and has solved the hinge
-RELIST_ROUNDS = (20, 42)  # this long after the first pose, most links have had their second and third readings
 
 Locate = Callable[[Floats, complex, float], Cloud | None]  # a point's place in the world, by a frame's baselines
 
@@ -40,25 +37,8 @@ class Crossings:
     def __init__(self, neighbours: Neighbours, frame: LocalFrame, baselines: Baselines, model: Model, locate: Locate):
         self._neighbours, self._frame, self._baselines = neighbours, frame, baselines
         self._model, self._locate = model, locate
-        self._evidence: object = None  # the lists and patches behind the spans
+        self._evidence: object = None  # the patches behind the spans
         self._spans: list[_Span] = []
-        self._relists: list[int] | None = None  # the rounds for them, from the first pose on
-        self._readings = 1.0  # behind a listed range
-        self.misfit = 1.0  # of the hinge behind the spans: see `Pose.misfit`
-
-    def relist(self) -> None:
-        """A list holds a link's first reading until that moves. A hinge is loose enough to be worth the later ones.
-
-        Called now and then while the stake has a pose or hears of one.
-        """
-        now = self._neighbours.round
-        if self._relists is None:
-            self._relists = [now + wait for wait in RELIST_ROUNDS]
-        elif self._relists and now >= self._relists[0]:
-            del self._relists[0]
-            noises = [1.0 / peer.link.weight for peer in self._neighbours.peers.values() if peer.link]
-            self._readings = len(noises) / sum(noises) if noises else 1.0
-            self._frame.list_again()
 
     def poses(self, patch: Patch, now_s: float) -> list[Pose]:
         """By way of the peers that have anchors, and share only a line with this stake's patch."""
@@ -69,56 +49,29 @@ class Crossings:
                 if np.count_nonzero(baselines[:, ROAD] < math.inf) > 2:
                     beyond[peer] = baselines
         if not beyond:
-            self._evidence, self.misfit = None, 1.0
+            self._evidence = None
             return []
-        evidence = frame.built_s, frame.joined_lists(), self._readings, list(beyond), [peer.patch for peer in peers]
+        evidence = frame.built_s, [(peer, peer.patch) for peer in beyond]
         if evidence != self._evidence:
             self._evidence, self._spans = evidence, self._span(patch, {peer: frame.patch_of(peer) for peer in beyond})
         return [pose for span in self._spans if (pose := self._cross(span, beyond[span.peer], now_s))]
 
     def _span(self, patch: Patch, patches: dict[Peer, Patch]) -> list[_Span]:
-        """Lays the patch along the line that it shares with each peer's, and sharpens that if the lists allow."""
-        laid, self.misfit = {}, 1.0
+        """Lays the patch along the line that it shares with each peer's."""
+        spans, me = [], complex(patch.points[0])
         for peer, theirs in patches.items():
-            if (line := shared_line(theirs, patch)) and line.turn_rad2 < LOOSEST_RAD**2:
-                headings = tuple(line.their_direction / handed(hand, line.direction) for hand in HANDS)
-                laid[peer] = Pose(line.middle, (line.their_middle,) * 2, headings, line.shift_m2, line.turn_rad2, 0, 0)
-        me = complex(patch.points[0])
-        laid = {peer: pose for peer, pose in laid.items() if self._fits_range(pose, me, peer, patches[peer])}
-        if not laid:
-            return []
-        solved = self._solve(patch, {peer: patches[peer] for peer in laid}, laid)
-        on_the_neck = any(tag_of(self._neighbours.address) in patches[peer].tags for peer in solved)
-        doubt = 1.0 if on_the_neck else SECOND_HAND
-        spans = [
-            _Span(peer, pose.loosened(doubt), doubt * (ON_THE_LINE if tag_of(peer.address) in patch.tags else 1.0))
-            for peer, pose in (solved or laid).items()
-        ]
+            if not (line := shared_line(theirs, patch)) or line.turn_rad2 > LOOSEST_RAD**2:
+                continue
+            headings = tuple(line.their_direction / handed(hand, line.direction) for hand in HANDS)
+            pose = Pose(line.middle, (line.their_middle,) * 2, headings, line.shift_m2, line.turn_rad2, 0, 0)
+            if self._fits_range(pose, me, peer, theirs):
+                spans.append(_Span(peer, pose, ON_THE_LINE if tag_of(peer.address) in patch.tags else 1.0))
         return sorted(spans, key=lambda span: span.pose.turn_rad2 * span.detour**2)[:MOST_CROSSINGS]
 
     def _fits_range(self, pose: Pose, me: complex, peer: Peer, theirs: Patch) -> bool:
         """A peer's patch may still have the line where it stood before it was moved, and this stake with it."""
         miss_m = min(abs(abs(pose.in_world(hand, me) - theirs.points[0]) - peer.flat_m) for hand in HANDS)
         return not peer.flat_m or miss_m < RANGE_MISS * self._model.range_m + 3.0 * math.sqrt(pose.variance_at(me))
-
-    def _solve(self, patch: Patch, patches: dict[Peer, Patch], laid: dict[Peer, Pose]) -> dict[Peer, Pose]:
-        """One hinge, in the frame of the patch that shows most of the far side and of each that can be laid over it."""
-        frame, links = self._frame, {}
-        shown = {peer: (~np.isin(each.tags, patch.tags) / each.variances).sum() for peer, each in patches.items()}
-        widest = max(shown, key=shown.__getitem__)
-        for peer, theirs in patches.items():
-            link = np.zeros(LINK_FIELDS, np.complex128)
-            link[ROTATION] = 1.0
-            if peer is widest or align(*theirs, *patches[widest], link):
-                links[peer] = link
-        beside = [peer for peer in self._neighbours.peers.values() if peer.patch and frame.links[peer.slot, NOISE]]
-        near = overlay([patch, *(moved_into(frame.patch_of(peer), frame.links[peer.slot]) for peer in beside)])
-        far = overlay([moved_into(patches[peer], link) for peer, link in links.items()])
-        hinge = solve_hinge(laid[widest], near, far, frame.joined_lists(), self._readings, self._model)
-        self.misfit = hinge.misfit if hinge else 1.0
-        if hinge is None or hinge.turn_rad2 > LOOSEST_RAD**2:
-            return {}
-        return {peer: hinge.behind(link) for peer, link in links.items()}
 
     def _cross(self, span: _Span, baselines: Floats, now_s: float) -> Pose | None:
         radio_m, pose = self._model.range_m, span.pose

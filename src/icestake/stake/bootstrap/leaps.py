@@ -1,16 +1,13 @@
 """GPS stakes that have left their tracks, as if they were replanted.
 
-The baselines to such a stake's old place have lost their source. But peers offer them to each other, with a road that
-grows at every turn: the count to infinity of distance-vector routing. So after a leap a longer road has to bring news,
-like a route under Babel's feasibility condition (RFC 8966). A road that stands is kept: if the receiver is merely
-wrong, it is the witness.
+The baselines to such a stake's old place have lost their source, and the stakes near it may have been moved too.
 """
 
 import math
 
 import numpy as np
 
-from icestake.stake.bootstrap.path_lengths import PX, PY, ROAD, SURVEYED
+from icestake.stake.bootstrap.path_lengths import ROAD
 from icestake.stake.core.arrays import Floats
 from icestake.stake.core.gaussian import length
 from icestake.stake.core.jit import kernel
@@ -19,7 +16,6 @@ from icestake.stake.gnss.kriging import BOUND_DEVIATIONS, fix_at
 from icestake.stake.model import Model
 
 LEAP_M = 8.0  # beyond what the ice can do: four deviations of fixes with 2 m of noise
-LENGTHENED = 0.5  # of the radio's range. A turn round a loop adds more to a road, and a change of parents less
 
 
 @kernel
@@ -38,30 +34,9 @@ def _leapt(beacons: Floats, tracks: Floats, bound_m_per_s: float) -> int:
 
 class Leaps:
     def __init__(self, beacons: Floats, model: Model) -> None:
-        self._model, self._tracks = model, np.full_like(beacons, math.inf)
-        self._old: dict[int, tuple[float, float]] = {}  # by slot: the baseline's road and its length at the leap
-        self._lost_s: dict[int, float] = {}  # when that road was lost
+        self._beacons, self._model, self._tracks = beacons, model, np.full_like(beacons, math.inf)
 
-    def look(self, beacons: Floats, baselines: Floats, me: complex) -> float:
-        """Notes any new leaps. Returns the shortest road to one of them."""
-        leapt, nearest_m = _leapt(beacons, self._tracks, self._model.bound_m_per_s), math.inf
-        for slot in range(MAX_BEACONS if leapt else 0):
-            x, y, road_m = baselines[slot, [PX, PY, ROAD]].tolist()
-            if leapt >> slot & 1 and road_m < math.inf:
-                self._old[slot], nearest_m = (road_m, abs(complex(x, y) - me)), min(nearest_m, road_m)
-        return nearest_m
-
-    def forget(self, slot: int) -> None:
-        self._old.pop(slot, None)
-        self._lost_s.pop(slot, None)
-
-    def is_echo(self, slot: int, baseline: Floats, me: complex, now_s: float) -> bool:
-        """Whether a baseline has come a longer way since a leap, with the old length and from no newer survey."""
-        if slot not in self._old:
-            return False
-        (road_m, length_m), place = self._old[slot], complex(baseline[PX], baseline[PY])
-        if baseline[ROAD] < road_m + LENGTHENED * self._model.range_m:
-            self._lost_s.pop(slot, None)
-            return False
-        is_old = baseline[SURVEYED] <= self._lost_s.setdefault(slot, now_s)
-        return bool(is_old and abs(abs(place - me) - length_m) < LEAP_M)
+    def nearest_m(self, baselines: Floats) -> float:
+        """The shortest road to a GPS stake that has leapt since the last call."""
+        leapt = _leapt(self._beacons, self._tracks, self._model.bound_m_per_s)
+        return min((baselines[slot, ROAD] for slot in range(MAX_BEACONS) if leapt >> slot & 1), default=math.inf)

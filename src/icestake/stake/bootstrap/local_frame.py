@@ -1,6 +1,5 @@
 """Keeps a stake's local frame current: range lists in, its own list and patch out, and maps from its peers' frames."""
 
-import math
 import struct
 from collections.abc import Iterable
 from functools import partial
@@ -348,10 +347,6 @@ class LocalFrame:
         if tag not in self._outposts:
             self._outposts[tag] = place_outpost(tag, self.patch, self.joined_lists(), self._complete, self._model)
         return self._outposts[tag]
-
-    def list_again(self) -> None:
-        """Has the next update send the ranges as they are now, though none has moved far."""
-        self._listed_s = -math.inf
 
     def _relist(self, now_s: float, overdue: bool) -> None:
         neighbours, listed = self._neighbours, self._listed

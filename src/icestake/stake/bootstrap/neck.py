@@ -106,10 +106,12 @@ class Neck:
         """Whether the stake crosses the neck, or hears of a pose and has none."""
         return bool(self._offers) if self.pose is None else self._is_crossing
 
-    @property
-    def is_free(self) -> bool:
-        """Whether the stake hangs on a neck that shows an obstacle. Its piece may then have turned by any angle."""
-        return self.pose is not None and is_freed(self.pose)
+    def is_free(self, is_confirmed: bool) -> bool:
+        """Whether the stake hangs on a neck that shows an obstacle. Its piece may then have turned by any angle.
+
+        So may one there that has no pose, unless its own anchors have confirmed its place.
+        """
+        return is_freed(self.pose) if self.pose else bool(self.offset_m) and not is_confirmed
 
     def hear(self, peer: Peer, record: bytes) -> None:
         warns = len(record) % _RECORD.size == len(_WARNING)
@@ -136,18 +138,13 @@ class Neck:
                 self.pose = self._fuse(crossings, complex(patch.points[0]))
         else:
             self._needed_from = math.inf
-        if self.pose or self._offers:
-            self._crossings.relist()
         warned, self._warns = self._warns, self._sees_obstacle()
         if self.pose and self.offset_m:
             self.pose = freed(self.pose)
         self._tell(speed_m_per_s, warned != self._warns)
 
     def _sees_obstacle(self) -> bool:
-        if not self._is_at_neck:
-            return False
-        misfit = 1.0 if self.pose is None else self._crossings.misfit
-        return shows_obstacle(self._frame.blamed_links(), misfit, self._model.nlos_share)
+        return self._is_at_neck and shows_obstacle(self._frame.blamed_links(), self._model.nlos_share)
 
     def mirror(self) -> tuple[complex, complex] | None:
         """A place and its image, if a peer offers a pose. That shows the axis even to a stake without a patch."""

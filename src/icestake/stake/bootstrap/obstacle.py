@@ -1,7 +1,7 @@
 """Signs that one obstacle lengthens many of the links at a neck.
 
 Most of such an excess passes for a turn or a shift of the piece behind the neck, so no solve can take it out. The rest
-makes sound links misfit: the patches then blame many links of one stake, or the hinge fits far worse than it should.
+makes sound links misfit, and the patches then blame many links of one stake.
 See journal/localization/an-obstacle-at-a-neck.md for the measurements behind these numbers.
 """
 
@@ -13,8 +13,7 @@ from icestake.stake.bootstrap.pose import Pose
 
 USUAL_LINKS = 12  # of a stake at a neck
 BY_CHANCE = 0.003  # independent NLOS paths give one stake the telling number of blamed links this rarely
-STRAINED = 3.0  # a hinge's variance factor. Independent NLOS paths gave up to 2
-WITNESSES = 2  # stakes that must see the signs. One wild reading can strain one stake's hinge
+WITNESSES = 2  # stakes that must see the signs. One alone can be a single badly laid patch
 FREE_RAD, FREE_M = 0.2, 10.0  # standard deviations. Excesses of up to 18 m turned most pieces by under 0.7 rad ...
 MOST_SHIFT_M = 30.0  # ... and shifted the stakes of the neck by up to this much
 UNSEEN_RAD, UNSEEN_M = 0.025, 2.0  # standard deviations. Excesses of 3 to 5 m left no sign, and turned it by 0.13 rad
@@ -29,10 +28,10 @@ def _telling_count(nlos_share: float) -> int:
     return next(k for k in range(n + 2) if sum(chances[k:]) < BY_CHANCE)
 
 
-def shows_obstacle(blamed: set[frozenset[int]], hinge_misfit: float, nlos_share: float) -> bool:
+def shows_obstacle(blamed: set[frozenset[int]], nlos_share: float) -> bool:
     """`blamed` has the tags at the two ends of each link that some patch takes for NLOS."""
     most = max(Counter(tag for link in blamed for tag in link).values(), default=0)
-    return hinge_misfit > STRAINED or most >= _telling_count(nlos_share)
+    return most >= _telling_count(nlos_share)
 
 
 def with_play(pose: Pose) -> Pose:

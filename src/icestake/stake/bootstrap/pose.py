@@ -39,7 +39,6 @@ class Pose(NamedTuple):
     turn_rad2: float
     road_m: float  # from the neck
     resected_s: float  # when the places were true
-    misfit: float = 1.0  # of a hinge that was just solved: the factor by which its ranges have raised the variances
 
     def in_world(self, hand: int, point: complex) -> complex:
         return self.places[hand] + self.headings[hand] * handed(hand, point - self.pivot)
@@ -71,21 +70,12 @@ class Pose(NamedTuple):
             turn_rad2=self.turn_rad2 + turn_rad2,
         )
 
-    def loosened(self, factor: float) -> "Pose":
-        return self._replace(shift_m2=factor * self.shift_m2, turn_rad2=factor * self.turn_rad2)
-
     def onto(self, rotation: complex, shift: complex, flip: int) -> "Pose":
         """The same pose after a map of the world. A mirror swaps the hands."""
         return self._replace(
             places=tuple(rotation * handed(flip, self.places[hand ^ flip]) + shift for hand in HANDS),
             headings=tuple(rotation * handed(flip, self.headings[hand ^ flip]) for hand in HANDS),
         )
-
-    def behind(self, link: Points) -> "Pose":
-        """A pose in the frame that a link leads to, as one in the frame that it leads from."""
-        flip = int(link[FLIP].real)
-        rotation = handed(flip, complex(link[ROTATION]).conjugate())
-        return self.onto(rotation, -rotation * handed(flip, complex(link[SHIFT])), flip)
 
     def apart(self, other: "Pose", point: complex) -> float:
         """The chi-square between two poses around a point, for the hand in which they differ more."""

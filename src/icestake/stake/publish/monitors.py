@@ -65,7 +65,7 @@ class Monitors:
             ("unexcluded", Effect.WIDENING, anchors.unexcluded_m(now_s)),
             ("dispute", Effect.OFFSET, anchors.disputes.offset_m),
             ("obstacle", Effect.OFFSET, not fix and neck.offset_m),
-            ("obstacle", Effect.WITHHOLDING, neck.is_free and math.inf),
+            ("obstacle", Effect.WITHHOLDING, neck.is_free(belief.confirmed) and math.inf),
             ("mixed_links", Effect.WITHHOLDING, not self._is_tied and math.inf),
             ("no_place", Effect.WITHHOLDING, not belief.modes and math.inf),
             ("new_place", Effect.WITHHOLDING, belief.age < FIRM_ROUNDS and math.inf),
