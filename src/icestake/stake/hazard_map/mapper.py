@@ -118,6 +118,8 @@ class Mapper:
         if self.spot_checks:
             checks = self.spot_checks
             self._marks.doubt(now_s, checks.doubted(now_s, own.place) + checks.torn(now_s, own.place))
+        if was_on_duty or now_s >= self._cracks.due_s:
+            self.vicinity.take_beliefs()
         if was_on_duty and (placed := len(self.vicinity.offsets(own.place))) != self._placed:
             self._placed = placed
             self._cracks.hurry(now_s)
@@ -139,7 +141,7 @@ class Mapper:
         """Before a sleep. The survey must wake to learn that a duty has begun or ended, or of a check."""
         if self._is_on:
             held_bytes = self._sender.frame_cost + (BOOKING_BYTES if self._own.is_usable else WORD.size)
-            self._budget.agenda.post_bytes(Priority.ALERT, held_bytes)
+            self._budget.agenda.post_bytes(Priority.ALERT, held_bytes * (not self.is_on_duty))
             is_news = self._was_on_duty != self.is_on_duty or self.is_check_asked
             due_s = -math.inf if is_news else min(self.herald.due_s, self._look_s)
             self._budget.agenda.post("map", Demand(Action.SEND, Priority.WORD, math.inf, due_s, frames.ROUSING))
@@ -152,6 +154,7 @@ class Mapper:
     def _review(self, now_s: float, estimate: Estimate) -> None:
         since_s, self._reviewed_s = self._reviewed_s, now_s
         self.vicinity.drift(now_s, complex(estimate.vx, estimate.vy) / Grid(self._model).cell_m, now_s - since_s)
+        self.vicinity.take_beliefs()
         self._witness.review(since_s)
         self._keep_bearings()
         self._cracks.hurry(now_s)

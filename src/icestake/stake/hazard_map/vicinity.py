@@ -6,17 +6,20 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from icestake.stake.core.particles import new_clouds, unpack_cloud
 from icestake.stake.hazard_map.bearings import Bearings
 from icestake.stake.hazard_map.grid import RANGE_CELLS, Grid
 from icestake.stake.integrity.gaps.records import TAG, WORD
 from icestake.stake.model import Model
-from icestake.stake.radio.neighbours import Neighbours
+from icestake.stake.radio.neighbours import MODES, WIDTH, Neighbours
 
 # A standing: a stake's tag above its doubt, then its place. The doubt is a radius, in the place's units.
 VOUCHES, NO_PLACE = 0, 255
 UNITS, _WRAP = 16, 1 << 16  # to a cell
 PAD_M = 6.0  # round where a stake was last known to stand
 MOST_KNOWN, CROWDED_OUT_ROUNDS = 1024, 100  # with so many, those that have been silent for so long are forgotten
+BELIEVED_ROUNDS, BELIEF_SIGMAS = 20, 3.0  # a place that is so much older than a peer's belief gives way to that
+REPORTED_CELLS = 0.8 * RANGE_CELLS  # a silent stake so near is reported
 _SHEAR = 0.1  # of the speed bound: how fast a silent neighbour may stray from this stake's own motion
 _SLANT, _BLOCKED_M = 0.8, 10.0  # a range may be this much longer than the level distance
 
@@ -131,10 +134,22 @@ class Vicinity:
         return tags[0]
 
     def hear_report(self, report: bytes) -> None:
-        """It counts only for a stake that has given no place itself."""
+        """It counts only for a stake of which nothing else is known."""
         head, x, y = WORD.unpack(report)
-        if (known := self._entry(head >> 8)) and known.heard_s == -math.inf:
+        if (known := self._entry(head >> 8)) and known.place is None and known.heard_s == -math.inf:
             known.place, known.radius = complex(x, y) / UNITS, (head & 0xFF) / UNITS
+
+    def take_beliefs(self) -> None:
+        """A busy survey may leave a peer no bytes to say where it stands, but its belief says so too."""
+        neighbours, model, cloud = self._neighbours, self._model, new_clouds()
+        for address, peer in neighbours.peers.items():
+            row, known = neighbours.table[peer.slot], self.known.get(address & TAG)
+            if known and known.heard_s > peer.heard_s - BELIEVED_ROUNDS * model.round_s:
+                continue
+            radius = (BELIEF_SIGMAS * row.item(WIDTH) + PAD_M) / self._cell_m
+            if row[MODES] == 1 and radius < RANGE_CELLS / 2 and (known := self._entry(address & TAG)):
+                unpack_cloud(neighbours.raw[peer.slot, 0], 0j, model.position_unit_m / self._cell_m, cloud)
+                known.place, known.radius = cloud.item(0), radius
 
     def _entry(self, tag: int) -> Known | None:
         if tag not in self.known and tag != self.tag:
@@ -144,11 +159,11 @@ class Vicinity:
         return self.known.get(tag)
 
     def report(self, since_s: float, own: complex) -> bytes:
-        """Of one that it has heard with a place, but not since then. They take turns."""
+        """Of one with a known place, that it has not heard since then. They take turns."""
         silent = [
             standing(tag, doubt_of(known.radius), known.place)
             for tag, known in self.known.items()
-            if -math.inf < known.heard_s < since_s and known.place and abs(offset(known.place, own)) < RANGE_CELLS
+            if known.heard_s < since_s and known.place and abs(offset(known.place, own)) < REPORTED_CELLS
         ]
         self._reports += 1
         return silent[self._reports % len(silent)] if silent else b""
