@@ -9,24 +9,13 @@ from icestake.stake.hazard_map import drawing, word
 from icestake.stake.hazard_map.booking import Booking, sweep_of
 from icestake.stake.hazard_map.grid import RANGE_CELLS, Disc, Grid, nearest
 from icestake.stake.hazard_map.vicinity import PAD_M
-from icestake.stake.hazard_map.word import (
-    BARS,
-    CLEAR,
-    DUE_PARTS,
-    HOLD_SWEEPS,
-    LOST,
-    OPENING,
-    ROUGH,
-    SETS,
-    SLACK_CELLS,
-    Word,
-)
+from icestake.stake.hazard_map.word import BARS, CLEAR, DOUBT, DUE_PARTS, HOLD_SWEEPS, LOST, LOST_SWEEPS, ROUGH, SETS, SLACK_CELLS, Word
 from icestake.stake.model import Model
 
 DITHER_ROUNDS = 0.1
 APART_ROUNDS = 1 / 6  # by which two stakes' times may differ. A word that is any older belongs to an earlier sweep
 SHOWN_SWEEPS = 8  # a bar is news, and is passed on, where clear cells have passed so lately
-LOST_SWEEPS = 4  # vanished stakes close their ground without that, so they are named only in one sweep of so many
+FIRST_WORDS = 2  # name its vanished neighbours, whatever the sweep
 APRON_M = 4.0  # stakes vouch for this much ground beside their links; the central map allows 6
 _NEAR_CELLS = 3 * RANGE_CELLS  # no mark of a stake's own reaches further
 
@@ -40,6 +29,7 @@ class Duty:
         self._phase_s = area.name / 2**32 * self._sweep.period_s  # so that two bookings' words seldom meet
         self._heard: dict[int, list[int]] = {}  # the sets, by sweep
         self._doubts: dict[int, tuple[bool, float]] = {}  # likewise, a word's `is_unproven` and `forgotten_s`
+        self._words = 0  # so far
         self._number = 0  # of the sweep in which it speaks next ...
         self.at_s = -math.inf  # ... and when
         self.passes_on = False  # the cells of others
@@ -95,24 +85,24 @@ class Duty:
         return is_unproven or heard[0], max(forgotten_s, heard[1])
 
     def merged(self, own: Sequence[int], room: int) -> list[int] | None:
-        """Its own sets with this sweep's. Its own marks always go, so whoever takes it for a corner has heard them."""
+        """Its own sets with this sweep's. Its own doubts always go, so whoever counts on it has heard them."""
         number = self._number
         self._heard = held = {each: sets for each, sets in self._heard.items() if each >= number - SHOWN_SWEEPS}
         self._doubts = {each: self._doubts[each] for each in held}
         heard = [bits & self._carried * self.passes_on for bits in held.get(number, [0 for _ in SETS])]
         shown = barred = rough = 0
         for each, sets in held.items():
-            shown |= sets[CLEAR]
+            shown, barred = shown | sets[CLEAR], barred | sets[LOST]
             if each >= number - HOLD_SWEEPS:
                 barred, rough = barred | _union(sets, BARS), rough | sets[ROUGH]
-        lost = own[LOST] | heard[LOST]
-        for kind in set(BARS) - {OPENING}:
-            heard[kind] &= shown
+        heard[DOUBT] &= shown
+        barred |= _union(own, BARS)
+        if number % LOST_SWEEPS:
+            own, heard[LOST] = [bits * (kind != LOST or self._words < FIRST_WORDS) for kind, bits in enumerate(own)], 0
+        self._words += 1
         said = [mine | theirs for mine, theirs in zip(own, heard, strict=True)]
-        said[CLEAR] &= ~(barred | _union(own, BARS) | rough & ~said[ROUGH])
-        if number % LOST_SWEEPS == 0 and sum(map(word.size, said)) + word.size(lost) - word.size(said[LOST]) <= room:
-            said[LOST] = lost
-        return word.fitted(said, room, self._worth)
+        said[CLEAR] &= ~(barred | rough & ~said[ROUGH])
+        return word.fitted(own, said, room, self._worth)
 
     @property
     def _end_s(self) -> float:

@@ -29,6 +29,7 @@ WATCHED_SWEEPS = 6  # a stake vouches for so long after a range that fits
 SUSPICION_ROUNDS = 2 * TELLING_ROUNDS
 PLACED_SWEEPS = 20  # a tag alone counts for so long after its stake last gave its place
 BOOKING_BYTES = 36  # are held back, so that a booking need not wait for its bytes at each hop
+WARNED_CELLS, WARNED_ROUNDS = 8.0, 10  # round a link that has grown, until the others along a gap have been ranged
 LATE_ROUNDS = 5  # a life that begins after so many may have had another before it
 HEARD_ROUNDS = 2  # an older word does not show that its sweep goes on
 
@@ -91,8 +92,9 @@ class Mapper:
 
     def note_watch(self, now_s: float, has_result: bool, is_in_doubt: bool) -> None:
         """After a wake's exchanges. The doubt is whether the stake has been moved."""
-        if has_result or is_in_doubt:
-            self._own.watched_until_s = -math.inf if is_in_doubt else now_s + WATCHED_SWEEPS * self.sweeper.period_s
+        self._own.is_in_doubt = is_in_doubt
+        if has_result:
+            self._own.watched_until_s = now_s + WATCHED_SWEEPS * self.sweeper.period_s
 
     def read(self, now_s: float) -> None:
         """Reads the frames that were sifted, unless it has already."""
@@ -118,6 +120,8 @@ class Mapper:
         if self.spot_checks:
             checks = self.spot_checks
             self._marks.doubt(now_s, checks.doubted(now_s, own.place) + checks.torn(now_s, own.place))
+            if checks.has_grown and own.place is not None:
+                self._marks.doubt(now_s, [(own.place, WARNED_CELLS)], WARNED_ROUNDS)
         if was_on_duty or now_s >= self._cracks.due_s:
             self.vicinity.take_beliefs()
         if was_on_duty and (placed := len(self.vicinity.offsets(own.place))) != self._placed:

@@ -18,6 +18,8 @@ MARGIN_CELLS = 0.5 * RANGE_CELLS  # round an open link's middle: the next link a
 DOUBT_ROUNDS = 30  # by then a doubt has become an alarm, or was nothing
 MENDED_ROUNDS = 240  # longer than any neighbour goes on barring a link that is no longer told of
 ROUGH_ROUNDS = 10  # between two looks at the links' histories
+TORN_LINKS = 4  # a gap that tears links takes about half of each stake's on its banks
+SILENT_ROUNDS = 10
 MOST_DOUBTS = 64
 
 
@@ -41,10 +43,10 @@ class Marks:
         self._known = 0, False  # when those were found: how many peers had places, and whether any logs were unread
         self._looked_s = self.forgotten_s = -math.inf  # the second is the amnesia's, as of the last `discs`
 
-    def doubt(self, now_s: float, discs: list[Disc]) -> None:
+    def doubt(self, now_s: float, discs: list[Disc], rounds: float = DOUBT_ROUNDS) -> None:
         for centre, radius in discs:
             disc = complex(round(centre.real, 1), round(centre.imag, 1)), round(radius + 0.1, 1)
-            self._doubts[disc] = now_s + DOUBT_ROUNDS * self._round_s
+            self._doubts[disc] = now_s + rounds * self._round_s
         while len(self._doubts) > MOST_DOUBTS:
             del self._doubts[min(self._doubts, key=self._doubts.__getitem__)]
 
@@ -53,13 +55,15 @@ class Marks:
         own, discs = self._own, [list[Disc]() for _ in SETS]
         self._doubts = {disc: until_s for disc, until_s in self._doubts.items() if now_s < until_s}
         discs[DOUBT] += self._doubts
-        if not own.vouches and own.shown_at is not None:
+        if (own.is_in_doubt or not own.is_usable) and own.shown_at is not None:
             discs[DOUBT].append((own.shown_at, min(max(own.radius, PAD_M / self._cell_m), RANGE_CELLS / 2)))
-        self._mark_alarms(now_s, here, discs)
+        vanished = self._mark_alarms(now_s, here, discs)
         for link in self._witness.told_links(now_s):
             discs[OPENING] += self._overheard(link, here)
         for link in self._cracks.suspicions.mutual(now_s):
             discs[LOST] += self._overheard(link, here)[:1]
+        discs[DOUBT] += discs[LOST]
+        discs[LOST] += vanished
         self.forgotten_s = self._amnesia.forgotten_s(now_s)
         if self.forgotten_s > -math.inf:
             discs[ROUGH].append((here, RANGE_CELLS))
@@ -70,10 +74,15 @@ class Marks:
         discs[ROUGH] += [(here + apart / 2, MARGIN_CELLS) for apart in self._rough]
         return discs
 
-    def _mark_alarms(self, now_s: float, here: complex, discs: list[list[Disc]]) -> None:
-        """An open or cut link bars all its length. Where an end has no place, no handheld is to keep the guess."""
-        own, near = self._own, self._own.shown_at
+    def _mark_alarms(self, now_s: float, here: complex, discs: list[list[Disc]]) -> list[Disc]:
+        """An open or cut link bars all its length. Where an end has no place, no handheld is to keep the guess.
+
+        A few stakes that are not heard either count as lost, as on the central map where sound links enclose them.
+        Clear ground needs such links: it lies among stakes that are heard, and whose own marks count. Returns their discs.
+        """
+        own, near, vanished = self._own, self._own.shown_at, []
         alarms = self._standing | {(each, "opening") for each in self._cracks.slipped}
+        is_torn = sum(kind == "cut" for _, kind in alarms) >= TORN_LINKS
         for about, kind in (each for each in alarms if each[1] in ("lost", "cut", "opening")):
             known = self._vicinity.last_known(about & TAG, own.place, own.radius)
             if known is None or known.place is None:
@@ -81,8 +90,8 @@ class Marks:
                 discs[LOST].append((here if near is None else near, length or RANGE_CELLS))
                 continue
             far = here + offset(known.place, here)
-            if kind == "lost":
-                discs[LOST].append((far, known.radius + HAZARD_CELLS - PAD_M / self._cell_m))
+            if kind == "lost" or (kind == "cut" and not is_torn and known.heard_s < now_s - SILENT_ROUNDS * self._round_s):
+                vanished.append((far, known.radius + HAZARD_CELLS - PAD_M / self._cell_m))
             elif near is None:
                 discs[LOST].append((far, RANGE_CELLS))
             elif kind == "cut":
@@ -95,6 +104,7 @@ class Marks:
             self._mended[about] = (middle, radius + RANGE_CELLS), now_s + MENDED_ROUNDS * self._round_s
         self._mended = {about: each for about, each in self._mended.items() if now_s < each[1]}
         discs[MENDED] += [disc for disc, _ in self._mended.values()]
+        return vanished
 
     def _overheard(self, link: tuple[int, int], here: complex) -> list[Disc]:
         """Round a link between two others, and round the triangle that it makes with a stake that has none open.

@@ -14,6 +14,7 @@ from icestake.stake.hazard_map.word import (
     DUE_PARTS,
     HOLD_SWEEPS,
     LOST,
+    LOST_SWEEPS,
     MENDED,
     OPENING,
     ROUGH,
@@ -86,6 +87,7 @@ class Notebook:
         for cells, dates_s, live in pages:
             rows, columns = frame.indices(cells[live])
             said_s[:, rows, columns] = np.maximum(said_s[:, rows, columns], dates_s[:, live])
+        said_s[LOST] += LOST_SWEEPS * period_s
         stands = said_s + HOLD_SWEEPS * period_s >= said_s[CLEAR]
         lost, opening = stands[LOST] & (said_s[LOST] > since_s), self._drifted(now_s, frame, kept)
         opening |= _bridged(opening, said_s[CLEAR] > since_s)

@@ -50,6 +50,7 @@ class SpotChecks:
         self._misfits: dict[int, _Misfit] = {}
         self._changed: dict[int, _Misfit] = {}  # those that have lately been doubted
         self._failing: list[int] = []
+        self.has_grown = False  # a link, as the last `doubted` found
 
     def __bool__(self) -> bool:
         return bool(self._searches or self._misfits or self._failing)
@@ -102,7 +103,7 @@ class SpotChecks:
         """Each is given once."""
         since_s = now_s - MISFIT_ROUNDS * self._round_s
         self._misfits = {tag: each for tag, each in self._misfits.items() if each.t_s > since_s}
-        failing, self._failing = self._failing, []
+        failing, self._failing, self.has_grown = self._failing, [], False
         if own is None:
             self._searches, self._misfits = {}, {}
             return []
@@ -148,6 +149,7 @@ class SpotChecks:
         if sum(1 + each.is_repeated for each in misfits.values()) < 2:
             return []
         self._misfits, self._changed = {}, self._changed | misfits
+        self.has_grown = any(each.off_m > 0 for each in misfits.values())
         for tag, misfit in misfits.items():
             apart = self._offset(tag, own)
             radius = min((abs(misfit.off_m) + PAD_M) / self._cell_m, NEAREST_CELLS)

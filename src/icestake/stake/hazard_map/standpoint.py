@@ -20,6 +20,7 @@ class Standpoint:
         self.shown_at: complex | None = None  # that, or else its last, which is where handhelds may still show it
         self.radius = 0.0  # about its place
         self.is_usable = self.vouches = False
+        self.is_in_doubt = False  # whether it has been moved
         self.watched_until_s = -math.inf  # without a fresh range, it could have been moved, or a gap opened, unseen
 
     def review(self, now_s: float, estimate: Estimate) -> None:
@@ -28,7 +29,7 @@ class Standpoint:
         self.shown_at = self.place or self.shown_at
         self.radius = (reach + 1 if reach <= USABLE_REACH_M else 1.5 * reach + PAD_M) / cell_m
         self.is_usable = reach + estimate.grown_m(AHEAD_ROUNDS * model.round_s, model.bound_m_per_s) <= USABLE_REACH_M
-        self.vouches = self.is_usable and self.place is not None and now_s < self.watched_until_s
+        self.vouches = self.is_usable and now_s < self.watched_until_s and not self.is_in_doubt
 
     def whereabouts(self) -> complex | None:
         return self.place or self._vicinity.anywhere_near(self.shown_at)

@@ -18,13 +18,15 @@ from icestake.stake.sweep import runs
 
 # The sets. Any cell that is not CLEAR is closed, so the marks serve to overrule other words, and to say why.
 CLEAR = 0  # it lies among stakes that vouch, and each that may stand in it has done so in this sweep
-DOUBT = 1  # something has just changed there
-LOST = 2  # a stake has vanished, or a link is cut
+DOUBT = 1  # something has just changed there, or a gap may lie there
+LOST = 2  # a stake has vanished, or links are cut
 OPENING = 3  # a crevasse, which handhelds keep ...
 MENDED = 4  # ... until its links are said to be back
 ROUGH = 5  # the links' history cannot rule a gap out
 SETS, BARS = range(6), (DOUBT, LOST, OPENING)
+MARK_SHARES = {OPENING: 0.9, DOUBT: 0.7, LOST: 0.4, MENDED: 0.6}  # of a word, up to which it passes such marks on
 HOLD_SWEEPS = 2.5  # a mark overrules the words that are up to so much newer
+LOST_SWEEPS = 4  # but vanished stakes are many and stay so, and are named only in one sweep of so many
 SLACK_CELLS = 1.5  # a cell is dated as if it lay so much further off, which is before any stake in it speaks
 DUE_PARTS = 64  # of a round
 TAG_BYTES = 2  # of a tag, which stand for its sender's whole standing if it vouches where it last did
@@ -88,17 +90,25 @@ def size(bits: int) -> int:
     return 1 + len(runs.pack(bits)) if bits else 0
 
 
-def fitted(sets: Sequence[int], room: int, worth: np.ndarray) -> list[int] | None:
-    """The same within so many bytes, or None if even its marks have no room. `worth` weighs each clear cell."""
-    sets, marks, room = list(sets), (*BARS, MENDED), room + 1  # the last has no length
-    if sum(size(sets[kind]) for kind in marks) > room * 2 // 3:
-        sets[DOUBT], sets[LOST], sets[MENDED] = _padded(sets[DOUBT] | sets[LOST], room // 3), 0, 0
+def fitted(own: Sequence[int], merged: Sequence[int], room: int, worth: np.ndarray) -> list[int] | None:
+    """The `merged` sets within so many bytes, or None if even its `own` marks have no room. `worth` weighs each cell.
+
+    Others' bars only hasten what silence does anyway, so those that do not fit are left out. Made coarser, they would
+    close more ground at each hop.
+    """
+    sets, marks, room = [*own], (OPENING, DOUBT, LOST, MENDED), room + 1  # the last set has no length
     if sum(size(sets[kind]) for kind in marks) > room:
-        sets[DOUBT], sets[OPENING] = _padded(sets[DOUBT] | sets[OPENING], room), 0
+        sets[DOUBT], sets[LOST], sets[MENDED] = _padded(own[DOUBT] | own[LOST], room // 2), 0, 0
+    if sum(size(sets[kind]) for kind in marks) > room:
+        sets[DOUBT], sets[OPENING] = _padded(sets[DOUBT] | own[OPENING], room), 0
+    for kind in marks:
+        spare = int(room * MARK_SHARES[kind]) - sum(size(sets[each]) for each in marks if each != kind)
+        if merged[kind] != own[kind] and size(wider := sets[kind] | _thinned(merged[kind], spare, worth)) <= spare:
+            sets[kind] = wider
     room -= sum(size(sets[kind]) for kind in marks)
-    sets[ROUGH] = _padded(sets[ROUGH], room // 3)
+    sets[ROUGH] = _padded(merged[ROUGH], room // 3)
     room -= size(sets[ROUGH]) + _TIME_BYTES * bool(sets[ROUGH])
-    sets[CLEAR] = _thinned(sets[CLEAR], room, worth)
+    sets[CLEAR] = _thinned(merged[CLEAR], room, worth)
     return sets if room >= (not any(sets)) else None
 
 
