@@ -77,7 +77,7 @@ class Duty:
         return self._number % 2 == 1
 
     def due(self, now_s: float) -> int:
-        return max(math.floor((self._end_s - now_s) / self._round_s * DUE_PARTS), -(2**14))
+        return min(max(math.floor((self._end_s - now_s) / self._round_s * DUE_PARTS), -(2**13)), 2**13 - 1)
 
     def doubts(self, is_unproven: bool, forgotten_s: float, number: int | None = None) -> tuple[bool, float]:
         """With those that were heard in that sweep, or in this one."""

@@ -120,8 +120,8 @@ class Mapper:
         if self.spot_checks:
             checks = self.spot_checks
             self._marks.doubt(now_s, checks.doubted(now_s, own.place) + checks.torn(now_s, own.place))
-            if checks.has_grown and own.place is not None:
-                self._marks.doubt(now_s, [(own.place, WARNED_CELLS)], WARNED_ROUNDS)
+        if was_on_duty and own.place is not None and self.spot_checks.fears_gap(now_s):
+            self._marks.doubt(now_s, [(own.place, WARNED_CELLS)], WARNED_ROUNDS)
         if was_on_duty or now_s >= self._cracks.due_s:
             self.vicinity.take_beliefs()
         if was_on_duty and (placed := len(self.vicinity.offsets(own.place))) != self._placed:
@@ -129,7 +129,7 @@ class Mapper:
             self._cracks.hurry(now_s)
         if now_s >= self._cracks.due_s:
             self._look(now_s, estimate)
-        is_sent = bool(sweeper.flood or was_on_duty) and sweeper.speak(now_s, self.is_unproven())
+        is_sent = bool(sweeper.flood or was_on_duty) and self._sweep(now_s)
         if is_sent:
             herald.note_sent(now_s)
         if not is_brief and herald.speak(now_s, self._budget.is_map_hushed):
@@ -154,6 +154,9 @@ class Mapper:
     def _look_s(self) -> float:
         """On duty it looks in the wakes of its words."""
         return math.inf if self.is_on_duty else self._cracks.due_s
+
+    def _sweep(self, now_s: float) -> bool:
+        return self.sweeper.speak(now_s, self.is_unproven(), self.spot_checks.is_startled(now_s))
 
     def _review(self, now_s: float, estimate: Estimate) -> None:
         since_s, self._reviewed_s = self._reviewed_s, now_s
@@ -182,6 +185,8 @@ class Mapper:
                 self.herald.ask_for_bookings(now_s)
         elif heard := word.unpack(frame[frames.BODY]):
             self.sweeper.hear(name, now_s - arrived_s, heard, len(frame))
+            if heard.is_startled:
+                self.spot_checks.hear_startled(arrived_s)
             if heard.report:
                 self.vicinity.hear_report(heard.report)
             if len(heard.standing) == WORD.size:

@@ -21,6 +21,7 @@ NEAREST_CELLS = 0.6 * RANGE_CELLS  # any clear ground has a stake so near
 RANGING_ROUNDS = 3.5  # by then a new stake has ranged its nearest neighbours, if it can
 VAIN_TRIES, VAIN_WAKES = 3, 8  # a stake that has restarted cannot be ranged: after so many failures, or so long a wait
 YOUNG_ROUNDS = 12  # a link that is no older may have been made since that stake came
+GROWN_SIGMAS, STARTLED_ROUNDS = 4.0, 3  # a result that is so much too long is remembered for so long
 MISFIT_ROUNDS = 6  # one result may be wild, so a second must follow within this time
 
 
@@ -50,7 +51,8 @@ class SpotChecks:
         self._misfits: dict[int, _Misfit] = {}
         self._changed: dict[int, _Misfit] = {}  # those that have lately been doubted
         self._failing: list[int] = []
-        self.has_grown = False  # a link, as the last `doubted` found
+        self._grown_s: dict[int, float] = {}  # when each link last seemed to have, by tag ...
+        self._startled_s = -math.inf  # ... and when a neighbour last said so of one of its own
 
     def __bool__(self) -> bool:
         return bool(self._searches or self._misfits or self._failing)
@@ -86,24 +88,42 @@ class SpotChecks:
             if search := self._searches.get(tag):
                 search.range_m = range_m
             elif peer.link:
-                self._compare(now_s, tag, peer.link, range_m)
+                is_grown = self._compare(now_s, tag, peer.link, range_m) > GROWN_SIGMAS
+                self._grown_s[tag] = now_s if is_grown else -math.inf
         for address, peer in self._neighbours.peers.items():  # the far end may have had such a result
             if peer.link and peer.link.disputed and address & TAG not in self._misfits | self._changed:
                 newest = peer.readings[-1]
                 if newest.a == address and not newest.key and newest.t_s > now_s - MISFIT_ROUNDS * self._round_s:
                     self._compare(now_s, address & TAG, peer.link, newest.range_m)
 
-    def _compare(self, now_s: float, tag: int, link: LinkRange, range_m: float) -> None:
+    def _compare(self, now_s: float, tag: int, link: LinkRange, range_m: float) -> float:
+        """Returns by how many deviations it is too long."""
         last = self._misfits.pop(tag, None)
         due_m = last.due_m if last else link.at(now_s)
-        if (range_m - due_m) ** 2 > WILD_SIGMAS**2 * (self._noise_m2 + link.variance_m2(now_s)):
+        sigma_m = math.sqrt(self._noise_m2 + link.variance_m2(now_s))
+        if abs(range_m - due_m) > WILD_SIGMAS * sigma_m:
             self._misfits[tag] = _Misfit(now_s, due_m, range_m - due_m, last is not None)
+        return (range_m - due_m) / sigma_m
+
+    def is_startled(self, now_s: float) -> bool:
+        """Whether a link has just seemed to grow. One result may be wild, so that alone closes nothing."""
+        since_s = now_s - STARTLED_ROUNDS * self._round_s
+        self._grown_s = {tag: t_s for tag, t_s in self._grown_s.items() if t_s > since_s}
+        return bool(self._grown_s)
+
+    def hear_startled(self, arrived_s: float) -> None:
+        self._startled_s = arrived_s
+
+    def fears_gap(self, now_s: float) -> bool:
+        """Whether two links have, of which one may be a neighbour's. A gap's links are ranged by many stakes."""
+        is_seconded = self._startled_s > now_s - STARTLED_ROUNDS * self._round_s
+        return self.is_startled(now_s) and len(self._grown_s) + is_seconded > 1
 
     def doubted(self, now_s: float, own: complex | None) -> list[Disc]:
         """Each is given once."""
         since_s = now_s - MISFIT_ROUNDS * self._round_s
         self._misfits = {tag: each for tag, each in self._misfits.items() if each.t_s > since_s}
-        failing, self._failing, self.has_grown = self._failing, [], False
+        failing, self._failing = self._failing, []
         if own is None:
             self._searches, self._misfits = {}, {}
             return []
@@ -149,7 +169,6 @@ class SpotChecks:
         if sum(1 + each.is_repeated for each in misfits.values()) < 2:
             return []
         self._misfits, self._changed = {}, self._changed | misfits
-        self.has_grown = any(each.off_m > 0 for each in misfits.values())
         for tag, misfit in misfits.items():
             apart = self._offset(tag, own)
             radius = min((abs(misfit.off_m) + PAD_M) / self._cell_m, NEAREST_CELLS)

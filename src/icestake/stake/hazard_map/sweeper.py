@@ -68,13 +68,13 @@ class Sweeper:
             trip_s = radio.delay_s + radio.jitter_s / 2 + 8 * (size + radio.frame_overhead_bytes) / radio.bandwidth_bps
             duty.hear(self._agenda.mesh_s - age_s - trip_s, heard)
 
-    def speak(self, now_s: float, is_unproven: bool) -> bool:
+    def speak(self, now_s: float, is_unproven: bool, is_startled: bool) -> bool:
         """Call it in any wake while it holds a booking. Returns whether it has sent a word."""
         agenda, round_s, is_sent = self._agenda, self._model.round_s, False
         next_s = self._review(now_s) + agenda.mesh_s - now_s
         for duty in self.duties.values():
             if (late_s := agenda.mesh_s + PUNCTUAL_S - duty.at_s) >= 0:
-                is_sent |= late_s < self.period_s / 2 and self._say(now_s, duty, is_unproven)
+                is_sent |= late_s < self.period_s / 2 and self._say(now_s, duty, is_unproven, is_startled)
             if not -2 * self.period_s < late_s < 0:
                 duty.plan(agenda.mesh_s + NOTICE_ROUNDS * round_s, self._dice.roll())
             next_s = min(next_s, duty.at_s)
@@ -110,7 +110,7 @@ class Sweeper:
                 self.duties[name], duty.passes_on = duty, is_needed and not self._neighbours.listens
         return min([each.first_s for each in shifts.values() if each.first_s > soon_s], default=math.inf)
 
-    def _say(self, now_s: float, duty: Duty, is_unproven: bool) -> bool:
+    def _say(self, now_s: float, duty: Duty, is_unproven: bool, is_startled: bool) -> bool:
         own, around, mesh_s = self._own, self._vicinity, self._agenda.mesh_s
         since_s, here = now_s - HOLD_SWEEPS * self.period_s, own.place or duty.place
         if abs(here - self._told) > MOVED_CELLS:
@@ -126,7 +126,8 @@ class Sweeper:
         if (said := duty.merged(sets, room)) is None:
             return False
         self._words += 1
-        body = Word(standing, duty.due(mesh_s), said, *duty.doubts(is_unproven, self._marks.forgotten_s), report)
+        doubts = duty.doubts(is_unproven, self._marks.forgotten_s)
+        body = Word(standing, duty.due(mesh_s), said, *doubts, report, is_startled)
         return self._sender.send(frames.SWEPT, body.pack(), Priority.WORD, duty.area.name)
 
     def _room(self, duty: Duty) -> int:

@@ -31,7 +31,7 @@ SLACK_CELLS = 1.5  # a cell is dated as if it lay so much further off, which is 
 DUE_PARTS = 64  # of a round
 TAG_BYTES = 2  # of a tag, which stand for its sender's whole standing if it vouches where it last did
 _UNPROVEN, _REPORT = 0x40, 0x80  # beside a bit for each set that follows
-_HEAD = struct.Struct("<hB")  # `due`, doubled, plus 1 for a whole standing; those flags
+_HEAD = struct.Struct("<hB")  # `due`, above a bit for `is_startled` and one for a whole standing; those flags
 HEAD_BYTES = _HEAD.size
 _TIME_BYTES = 3  # of minutes, which go with the rough cells. 0 is never
 
@@ -43,12 +43,14 @@ class Word(NamedTuple):
     is_unproven: bool = False
     forgotten_s: float = -math.inf  # the latest time at which stakes of its rough cells lost their history
     report: bytes = b""  # of a stake that gives no word, for those who have never heard it
+    is_startled: bool = False  # a link of its sender's has just seemed to grow
 
     def pack(self) -> bytes:
         """Each set but the last follows its length."""
         flags = sum(bool(bits) << kind for kind, bits in enumerate(self.sets))
         flags |= _UNPROVEN * self.is_unproven | _REPORT * bool(self.report)
-        head = _HEAD.pack(2 * self.due + (len(self.standing) > TAG_BYTES), flags) + self.standing + self.report
+        due = 4 * self.due + 2 * self.is_startled + (len(self.standing) > TAG_BYTES)
+        head = _HEAD.pack(due, flags) + self.standing + self.report
         if self.sets[ROUGH]:
             head += math.ceil(min(max(self.forgotten_s / 60, 0), 256**_TIME_BYTES - 1)).to_bytes(_TIME_BYTES)
         packed = [runs.pack(bits) for bits in self.sets if bits]
@@ -73,7 +75,7 @@ def unpack(body: bytes) -> Word | None:
             sets[kind] = runs.unpack(rest.read() if kind == kinds[-1] else take(take(1)[0]))
     except ValueError:
         return None
-    return Word(standing, due // 2, sets, bool(flags & _UNPROVEN), forgotten_s, report)
+    return Word(standing, due // 4, sets, bool(flags & _UNPROVEN), forgotten_s, report, bool(due & 2))
 
 
 def bits_of(mask: np.ndarray) -> int:
