@@ -90,16 +90,16 @@ def test_an_old_or_foreign_word_shows_nothing(keys):
     assert team.shown().is_empty
 
 
-@pytest.mark.parametrize("kind", [DOUBT, LOST])
-def test_a_mark_overrules_other_stakes_words_until_it_has_not_been_said_for_some_sweeps(kind):
+@pytest.mark.parametrize(("kind", "sweeps"), [(DOUBT, 3), (LOST, 7)])
+def test_a_mark_overrules_other_stakes_words_until_it_has_not_been_said_for_some_sweeps(kind, sweeps):
     (team := Team()).hear({kind: (200, 0, 40)})
     shown = []
-    for _ in range(4):
+    for _ in range(sweeps + 1):
         team.hear({CLEAR: EVERYWHERE})
         assert team.shows(100) and team.shows(200, "lost") == (kind == LOST and not team.shows(200))
         shown.append(team.shows(200))
         team.wait(ROUND_S)
-    assert shown == [False, False, False, True]
+    assert shown == [False] * sweeps + [True]
 
 
 def test_a_crevasse_is_kept_whatever_is_called_clear_and_widens_until_it_is_said_to_be_mended():

@@ -18,9 +18,10 @@ def barred(sets):
     return sets[DOUBT] | sets[LOST] | sets[OPENING]
 
 
-@given(SETS, st.sampled_from([b"ab", b"standing"]), st.integers(-9999, 9999), st.booleans(), st.booleans())
-def test_a_word_reads_back(sets, standing, due, is_unproven, has_report):
-    said = Word(standing, due, sets, is_unproven, 6000.0 if sets[ROUGH] else -np.inf, b"a report" * has_report)
+@given(SETS, st.sampled_from([b"ab", b"standing"]), st.integers(-8000, 8000), *[st.booleans()] * 3)
+def test_a_word_reads_back(sets, standing, due, is_unproven, has_report, is_startled):
+    forgotten_s = 6000.0 if sets[ROUGH] else -np.inf
+    said = Word(standing, due, sets, is_unproven, forgotten_s, b"a report" * has_report, is_startled)
     assert word.unpack(said.pack()) == said
 
 
@@ -34,19 +35,20 @@ def test_any_body_is_read_or_dropped(body):
     assert (heard := word.unpack(body)) is None or len(heard.sets) == 6
 
 
-@given(SETS, st.integers(0, 100))
-def test_a_word_that_is_cut_to_fit_only_closes_ground(sets, room):
-    cut = word.fitted(sets, room, np.ones(CELLS))
-    assert cut is not None or (room < 16 and any(sets[kind] for kind in (*BARS, MENDED, ROUGH)))
+@given(SETS, SETS, st.integers(0, 100))
+def test_a_word_that_is_cut_to_fit_gains_no_clear_cell_and_keeps_its_senders_own_marks(own, heard, room):
+    sets = [mine | theirs for mine, theirs in zip(own, heard, strict=True)]
+    cut = word.fitted(own, sets, room, np.ones(CELLS))
+    assert cut is not None or (room < 24 and any(sets[kind] for kind in (*BARS, MENDED, ROUGH)))
     if cut is not None:
         assert len(Word(b"ab", 0, cut).pack()) <= HEAD_BYTES + 2 + room
         assert not (cut[CLEAR] & ~sets[CLEAR] or cut[MENDED] & ~sets[MENDED] or cut[OPENING] & ~sets[OPENING])
-        assert not (barred(sets) & ~barred(cut) or sets[ROUGH] & ~cut[ROUGH])
+        assert not (barred(own) & ~barred(cut) or sets[ROUGH] & ~cut[ROUGH])
 
 
 def test_the_longest_runs_are_kept():
     long, short = (1 << 100) - 1 << 200, sum(1 << cell for cell in range(0, 150, 7))
-    assert word.fitted([long | short, 0, 0, 0, 0, 0], 4, np.ones(CELLS))[CLEAR] == long
+    assert word.fitted([0] * 6, [long | short, 0, 0, 0, 0, 0], 4, np.ones(CELLS))[CLEAR] == long
 
 
 def test_only_this_surveys_frames_of_this_area_are_sound():

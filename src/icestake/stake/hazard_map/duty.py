@@ -9,7 +9,19 @@ from icestake.stake.hazard_map import drawing, word
 from icestake.stake.hazard_map.booking import Booking, sweep_of
 from icestake.stake.hazard_map.grid import RANGE_CELLS, Disc, Grid, nearest
 from icestake.stake.hazard_map.vicinity import PAD_M
-from icestake.stake.hazard_map.word import BARS, CLEAR, DOUBT, DUE_PARTS, HOLD_SWEEPS, LOST, LOST_SWEEPS, ROUGH, SETS, SLACK_CELLS, Word
+from icestake.stake.hazard_map.word import (
+    BARS,
+    CLEAR,
+    DOUBT,
+    DUE_PARTS,
+    HOLD_SWEEPS,
+    LOST,
+    LOST_SWEEPS,
+    ROUGH,
+    SETS,
+    SLACK_CELLS,
+    Word,
+)
 from icestake.stake.model import Model
 
 DITHER_ROUNDS = 0.1

@@ -78,7 +78,8 @@ class Marks:
         """An open or cut link bars all its length. Where an end has no place, no handheld is to keep the guess.
 
         A few stakes that are not heard either count as lost, as on the central map where sound links enclose them.
-        Clear ground needs such links: it lies among stakes that are heard, and whose own marks count. Returns their discs.
+        Clear ground needs such links: it lies among stakes that are heard, and whose own marks count.
+        It returns their discs.
         """
         own, near, vanished = self._own, self._own.shown_at, []
         alarms = self._standing | {(each, "opening") for each in self._cracks.slipped}
@@ -90,7 +91,8 @@ class Marks:
                 discs[LOST].append((here if near is None else near, length or RANGE_CELLS))
                 continue
             far = here + offset(known.place, here)
-            if kind == "lost" or (kind == "cut" and not is_torn and known.heard_s < now_s - SILENT_ROUNDS * self._round_s):
+            is_silent = known.heard_s < now_s - SILENT_ROUNDS * self._round_s
+            if kind == "lost" or (kind == "cut" and is_silent and not is_torn):
                 vanished.append((far, known.radius + HAZARD_CELLS - PAD_M / self._cell_m))
             elif near is None:
                 discs[LOST].append((far, RANGE_CELLS))

@@ -98,7 +98,8 @@ def fitted(own: Sequence[int], merged: Sequence[int], room: int, worth: np.ndarr
     Others' bars only hasten what silence does anyway, so those that do not fit are left out. Made coarser, they would
     close more ground at each hop.
     """
-    sets, marks, room = [*own], (OPENING, DOUBT, LOST, MENDED), room + 1  # the last set has no length
+    sets, marks, least = [*own], (OPENING, DOUBT, LOST, MENDED), size(_padded(merged[ROUGH], 0))
+    room += 1 - least - _TIME_BYTES * bool(least)  # the last set has no length
     if sum(size(sets[kind]) for kind in marks) > room:
         sets[DOUBT], sets[LOST], sets[MENDED] = _padded(own[DOUBT] | own[LOST], room // 2), 0, 0
     if sum(size(sets[kind]) for kind in marks) > room:
@@ -107,9 +108,9 @@ def fitted(own: Sequence[int], merged: Sequence[int], room: int, worth: np.ndarr
         spare = int(room * MARK_SHARES[kind]) - sum(size(sets[each]) for each in marks if each != kind)
         if merged[kind] != own[kind] and size(wider := sets[kind] | _thinned(merged[kind], spare, worth)) <= spare:
             sets[kind] = wider
-    room -= sum(size(sets[kind]) for kind in marks)
+    room += least - sum(size(sets[kind]) for kind in marks)
     sets[ROUGH] = _padded(merged[ROUGH], room // 3)
-    room -= size(sets[ROUGH]) + _TIME_BYTES * bool(sets[ROUGH])
+    room -= size(sets[ROUGH])
     sets[CLEAR] = _thinned(merged[CLEAR], room, worth)
     return sets if room >= (not any(sets)) else None
 

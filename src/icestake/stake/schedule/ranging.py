@@ -30,7 +30,7 @@ WATCH_ROUNDS = 12  # a stake has a result at least this often, so that it notice
 PULSE_EARLY_ROUNDS, PULSE_LATE_ROUNDS = 5, 3  # on a pulse it takes one so much sooner, and wakes for one so much later
 WATCH_SHARE = 0.1  # ... unless that would take more of its budget than this
 WATCH_LINKS = 3  # in that time, if it wakes anyway: all on one pulse. See journal/crevasses/close-on-the-first-doubt.md
-LEASED_SHARE = 0.12  # near a handheld it has one in every round, for at most this much of its budget
+LEASED_SHARE = 0.12  # on duty for a handheld it has one in every round, for at most this much of its budget
 LEASED_CHOICE = 3  # of links for that, or the one with the first appointment in the round would always win
 UNCHECKED_M = 2.0  # it checks a link that the other end keeps once the ice could have moved this far: ranging may fail
 CARRY_ROUNDS = 10  # ranges are carried forward this often
@@ -73,6 +73,7 @@ class Ranger:
         self._watch_s = self._usual_watch_s = max((WATCH_ROUNDS - 0.5) * model.round_s, affordable_s)
         self._most_watched = 1 if replayed else int(min(self._watch_s / max(affordable_s, 1.0), WATCH_LINKS)) or 1
         leased_rounds = max(math.ceil(affordable_s * WATCH_SHARE / LEASED_SHARE / model.round_s), 1)
+        leased_rounds *= 2 if model.sheet.power else 1  # an appointment takes two tries
         self._leased_watch_s, self._is_leased = (leased_rounds - 0.5) * model.round_s, False
         self._unchecked_s = max(UNCHECKED_M / model.bound_m_per_s, affordable_s * MAX_PEERS / 2)
         self._noise_m2 = self._least_noise_m2 = noise_m(model) ** 2
