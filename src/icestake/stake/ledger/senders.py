@@ -37,6 +37,7 @@ class Senders:
         self.heard_s: dict[int, float] = {}  # as of the last frame that the ledger looked at
         self.unheard: set[int] = set()  # of those that a roll call is waiting for
         self.refilling_s = -math.inf  # when any last said so
+        self.newest_boot_s = -math.inf  # of any that has restarted
         self._round_s = round_s
         self._closed_until_s: dict[int, float] = {}
 
@@ -51,6 +52,7 @@ class Senders:
             if self.fill_of(sender) >= CLOSED:
                 self._closed_until_s[sender] = now_s + REFILL_ROUNDS * self._round_s
             self.lives[sender] = life
+            self.newest_boot_s = max(self.newest_boot_s, self.restarted_s(sender, now_s) or -math.inf)
         self.heard_s[sender] = now_s
         self.unheard.discard(sender)
         if notice := wire.notice_of(section[len(stamp) : len(stamp) + 1]):

@@ -191,8 +191,8 @@ class Ranger:
     def _checks_anyway(self, wanted: list[Peer], now_s: float) -> set[int]:
         """Refills hold up new readings, but not the few results that show whether the stake was moved."""
         load, is_scarce = self._ledger.load, self._ledger.means.is_scarce
-        if (load.hushed and self._neighbours.listens) or (load.pressed and is_scarce):  # these would crowd them out
-            return set()
+        if (load.hushed and self._neighbours.listens and not load.is_eased) or (load.pressed and is_scarce):
+            return set()  # these would crowd them out
         is_due, unanswered = now_s >= self._result_s + self._watch_s, self._ledger.unconfirmed_with
         linked = [peer for peer in wanted if peer.link and not unanswered(peer.address)]
         after_boot = [peer for peer in linked if self._intervals[peer].probe_s == -math.inf]
