@@ -255,7 +255,7 @@ class Choice:
         self._multiplied, self.lobes = (neighbours.round, news), []
         mirror = self._anchors.neck.mirror()
         sideless = 1 not in (len(images), len(self._anchors.images))
-        if mirror or sideless:
+        if (mirror or sideless) and (self.modes or messages.count() > 1):  # or links that come singly would all be lost
             self._claims.mute_lone(mirror)
         if messages.count() < (QUORUM if self.hinged or messages.count(2) else 2):  # two rings need two sure centres
             return
