@@ -163,9 +163,9 @@ class Incarnation:
         self.locator.begin_round(now_s)
         self._framer.tick = clock.tick
         self._alarms.set(self._address, "clock", clock.is_clock_wrong)
-        if self._reception.meet(now_s, messages):
-            sprint.welcome()
-        self._outbox.is_sprinting, self._outbox.is_welcoming = sprint.is_quick(clock.timer_s), sprint.is_welcoming
+        newcomers = self._reception.meet(now_s, messages)
+        if sprint.attend(clock.timer_s, newcomers, self._reception.may_welcome, neighbours, self._outbox):
+            self.locator.censor.greet()
         if now_s >= ledger.idle_until_s:
             self._sync()
         if not self._model.replayed:
@@ -217,7 +217,7 @@ class Incarnation:
             planner.effort = beat.stay_up()
         planner.agenda.post_due("readings", Action.SEND, self._readings_due_s)
         self._links.demand(now_s, beat.is_pulsing)
-        if self._reception.missed is not None or self.displacement.is_in_doubt:
+        if self._reception.missed is not None or self.displacement.is_in_doubt or planner.sprint.is_on:
             planner.rouse(Effort.THOUGHT)
 
     def _hear_disputes(self, body: bytes, now_s: float) -> None:

@@ -62,12 +62,12 @@ class Reception:
             wire.ADRIFT: isolation.hear,
         }
 
-    def meet(self, now_s: float, messages: Sequence[wire.Message]) -> bool:
-        """Tells the ledger of every message, and keeps those of peers. Returns whether a newcomer needs its place."""
+    def meet(self, now_s: float, messages: Sequence[wire.Message]) -> list[Peer]:
+        """Tells the ledger of every message, and keeps those of peers. Returns those that were just planted."""
         neighbours, hear, bodies = self._neighbours, self._ledger.hear, self._bodies
         peers, absent_s = neighbours.peers, now_s - neighbours.absent_s
         self._stride.note(neighbours.round, now_s)
-        has_newcomer = False
+        newcomers = []
         for outsider in neighbours.count(messages, self._anchors.station.fitted):
             self._drop(outsider)
         for message in messages:
@@ -83,7 +83,7 @@ class Reception:
                     continue
                 peer.stamp = stamp or peer.stamp
                 is_young = bool(stamp) and age_s(stamp, now_s, self._round_s) < NEW_ROUNDS * self._round_s
-                has_newcomer |= is_young and not peer.readings
+                newcomers += [peer] * (is_young and not peer.readings)
             if is_new_life:
                 self.missed = 0
             if altitude != peer.altitude:
@@ -95,9 +95,13 @@ class Reception:
             peer.arrived_s = t_s
             self._ledger.load.delivery.hear(sender, boot, serial)
             bodies.append((peer, body, t_s))
-        if has_newcomer := has_newcomer and self._belief.choice.held and neighbours.round > RESUMING_ROUNDS:
+        if newcomers and self.may_welcome:
             self._censor.greet()
-        return has_newcomer
+        return newcomers
+
+    @property
+    def may_welcome(self) -> bool:
+        return self._belief.choice.held and self._neighbours.round > RESUMING_ROUNDS
 
     def seat(self, candidate: Peer, now_s: float) -> bool:
         """Makes a peer of a candidate that has answered an exchange, if there is a place for it."""

@@ -400,7 +400,8 @@ class Emulator:
         while self._switches and self._switches[0].t_s < until_s:
             event = self._switches.popleft()
             self.switch(event.row, event.t_s, event.action == "boot")
-            if event.is_planting and self._is_prompt and event.row in self._places:
+            is_sprinter = self._is_prompt and (event.t_s > 0 or not self._radio.collisions)
+            if event.is_planting and is_sprinter and event.row in self._places:
                 self._wakeups.hasten(self._places[event.row], event.t_s)
 
     def _review_air(self, stakes: np.ndarray, passed: Signals) -> None:

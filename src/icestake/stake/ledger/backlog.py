@@ -25,7 +25,7 @@ from icestake.stake.ledger.senders import Senders
 CROWD = 20  # with fewer links, a stake's neighbours fill up as it does; with fewer in earshot, the air has room
 CROWD_SHARE = 0.65  # of a hub's limit, for its crowd's first readings; the rest is for changes
 HUSH_ROUNDS = 5  # where a crowd's frames collide, new readings wait so long after word of a refill, or twice as long
-BULK_ROUNDS = 15  # from the last restart in a crowd, by which nearly all its refills are over
+EASED_ROUNDS = 15  # from the last restart in a crowd, by which nearly all its refills are over
 PRESSED_ROUNDS = 25  # repairs that would end later than this take all the bytes. Until then, beliefs go first
 STRETCHED_ROUNDS = 10  # the same for a hub or a scarce radio, whose last links take long
 JAMMED_ROUNDS = 12, 44  # in a crowd whose frames collide, any repair of this age does, and hushes the crowd
@@ -120,7 +120,7 @@ class Load:
         self.saving = self.pressed or self.queued or queue_rounds > SAVING_ROUNDS
         hushed = self.jammed and (self.pressed or now_s < self._senders.refilling_s + self._hush_s)
         since_s = now_s - max(self._senders.newest_boot_s, self._booted_s)
-        self.is_eased = hushed and self._means.is_brisk and not self.pressed and since_s > BULK_ROUNDS * self._round_s
+        self.is_eased = hushed and self._means.is_brisk and not self.pressed and since_s > EASED_ROUNDS * self._round_s
         hushed &= self.is_listener or not self.is_eased
         if hushed != self.hushed:
             self.hushed = hushed

@@ -38,12 +38,16 @@ def can_sprint(radio: RadioSheet, round_s: float) -> bool:
     trip_s = radio.delay_s + radio.jitter_s + 8 * radio.max_frame_bytes / radio.bandwidth_bps
     (depth, flat), by_s = _flat_refill(radio, round_s), SPRINT_ROUNDS * round_s
     paid = depth + flat * by_s + _repaid_bytes_per_s(radio, round_s) * max(WINDOW_S - by_s, 0.0)
-    return not radio.collisions and trip_s <= NOTICE_ROUNDS * round_s and paid >= SPRINT_BYTES
+    return trip_s <= NOTICE_ROUNDS * round_s and paid >= SPRINT_BYTES
 
 
 def given_s(radio: RadioSheet, round_s: float) -> float:
-    """The time from the planting by which all of the head start is given, and from which it is repaid."""
-    return min(max(SPRINT_ROUNDS * round_s, FILLED_S), RUSH_S) if can_sprint(radio, round_s) else RUSH_S
+    """The time from the planting by which all of the head start is given, and from which it is repaid.
+
+    Where frames collide, the air could not carry it sooner for many stakes, and a lone newcomer needs little.
+    """
+    is_sooner = can_sprint(radio, round_s) and not radio.collisions
+    return min(max(SPRINT_ROUNDS * round_s, FILLED_S), RUSH_S) if is_sooner else RUSH_S
 
 
 def first_time_s(config: StakeConfig) -> float:

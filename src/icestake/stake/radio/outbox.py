@@ -6,6 +6,7 @@ from itertools import accumulate
 from icestake.stake.radio import wire
 
 REPEAT_GAPS = (1, 3, 9, 240, 480)  # in rounds; as in Trickle (RFC 6206), repeats thin out while nothing changes
+FOR_A_NEWCOMER = wire.BELIEF, wire.BEACONS, wire.TIE_POINT
 _QUICK_REPEATS = 2
 _RANK = {
     wire.MOVED: -9.0,  # two bytes, and worth repeating ahead of anything
@@ -53,6 +54,9 @@ class Outbox:
         # In a sprint, repeats would ride along eight times as often, and use up what later news needs. So none does.
         self.is_sprinting = False
         self.is_welcoming = False  # a newcomer, which needs its peers' beliefs and their anchors before all else
+        self.is_bystander = (
+            False  # on shared air it has greeted one, and leaves the rest to those that have links to it
+        )
         self.is_linking = False  # each of its wakes is then worth a frame, which draws the offers that were lost
         self._items: dict[tuple[int, Hashable], Item] = {}
         self.round = 0
@@ -146,7 +150,7 @@ class Outbox:
         rank, waited = item.rank + _RANK_PER_REPEAT * item.sends, self.round - item.due
         if item.sends >= max(item.eager, 1):
             return rank + _RANK_OF_RIDERS - _RIDERS_PER_ROUND_WAITED * waited
-        if self.is_welcoming and item.kind in (wire.BELIEF, wire.BEACONS, wire.TIE_POINT):
+        if self.is_welcoming and item.kind in FOR_A_NEWCOMER:
             rank -= _WELCOME_AHEAD
         is_strained = self._is_strained or self.is_shared
         if is_strained and item.kind == wire.BEACONS and waited and not item.sends and self.round > _START_ROUNDS:

@@ -10,7 +10,7 @@ from icestake.stake.radio import wire
 from icestake.stake.radio.backbone import TURN_ROUNDS
 from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.demands import Action, Demand, Priority
-from icestake.stake.radio.outbox import Item, Outbox
+from icestake.stake.radio.outbox import FOR_A_NEWCOMER, Item, Outbox
 from icestake.stake.schedule.timetable import Timetable
 
 HELLOS = 3
@@ -92,9 +92,15 @@ class Speaker:
         framer, outbox, ledger, timetable = self._framer, self._outbox, self._ledger, self._timetable
         outbox.is_shared = self._budget.is_demanded(Priority.WORD)
         items, pressing = ([], False) if unheard or ledger.load.saving or ledger.load.keeps_quiet else outbox.waiting()
+        if is_sparing := self._collides and outbox.is_welcoming:  # a score of stakes would all say the same
+            if outbox.is_bystander and not ledger.urgency(now_s):
+                return []
+            items = [item for item in items if item.kind in FOR_A_NEWCOMER]
         if outbox.is_linking:
-            items = outbox.within(items, self._budget.available - LINKING_BYTES)
-        is_short = self._collides and self._budget.available < SHORT_SHARE * self._budget.depth
+            items = outbox.within(items, self._budget.available - LINKING_BYTES // (1 + is_sparing))
+        is_short = (
+            self._collides and not outbox.is_sprinting and self._budget.available < SHORT_SHARE * self._budget.depth
+        )
         items = (step := outbox.around_step(items) if is_short else []) or items
         news = (item for item in items if not item.sends and item.eager)
         is_behind = self._collides and any(outbox.round - item.due >= BEHIND_ROUNDS for item in news)
@@ -125,7 +131,7 @@ class Speaker:
             room = framer.room(self._budget.available)
             for_ledger = ledger.least_room(now_s) + wire.SECTION_BYTES if urgency else 0
             hurried = urgency == OWN_FRAME and ledger.hurried(now_s)
-            if sent >= (1 if step else MAX_MESSAGES) and not hurried:
+            if sent >= (1 if step or is_sparing else MAX_MESSAGES) and not hurried:
                 break
             rider = self._rider(items) if hurried else 0
             first = outbox.size(items[0]) if items and not hurried else rider
