@@ -14,8 +14,6 @@ from icestake.stake.uplink.periods import CALL_SWEEPS, period_s
 
 SECTION, NUMBER_BYTES = 0x40, 3
 MOST_HOPS, MOST_NEIGHBOURS = 254, 12
-DETOUR_HOPS = 2  # a way that differs by more leads to another gateway, or round a storm
-MOST_MISSED = 3
 FEW_NEIGHBOURS = 6  # with fewer, one lost frame could stop a call, so it is said twice
 FIRST_SWEEPS = 3  # of the survey, each of which has a call, since stakes are still starting
 KEPT_SWEEPS = 4 * CALL_SWEEPS + 1  # a stake that hears no call for so long stops sweeping
@@ -40,12 +38,6 @@ class Call(NamedTuple):
         return _CALL.pack(self.version % 256, self.distance, self.sender.to_bytes(NUMBER_BYTES, "little"))
 
 
-class _Neighbour(NamedTuple):
-    distance: int
-    heard: float  # how often, lately
-    missed: int  # the sweeps in which it was listened for since
-
-
 class Calls:
     def __init__(self, number: int, round_s: float) -> None:
         self._number, self._period_s = number, period_s(round_s)
@@ -53,9 +45,7 @@ class Calls:
         self.flood = Flood[Call](topic._replace(is_serial=True), None)
         self._own: Call | None = None  # as it passed the newest call on
         self._called_s = 0.0  # the wake in which that first came
-        self._turns = number
-        self._neighbours: dict[int, _Neighbour] = {}  # the nearest, by their numbers
-        self._called = 0  # the distance by that call alone
+        self._neighbours: dict[int, int] = {}  # their distances since then, by their numbers
         self.has_returned = False  # a call has come after two that did not, until the caller resets this
         self.is_gateway = False  # with an uplink that works, so it heeds no other
 
@@ -66,21 +56,20 @@ class Calls:
 
     @property
     def parents(self) -> list[int]:
-        """The numbers of the neighbours that are nearer. Those that are heard most often come first."""
-        return self._nearer_than(self.distance or 0)
+        """The numbers of the neighbours that are nearer, the nearest first."""
+        nearer = [number for number, distance in self._neighbours.items() if distance < (self.distance or 0)]
+        return sorted(nearer, key=self._neighbours.__getitem__)
 
     @property
     def companions(self) -> list[int]:
-        """Likewise those that are as far, which may know another way."""
-        return [each for each in self._nearer_than((self.distance or -1) + 1) if each not in self.parents]
+        """Those that are as far, which may know another way."""
+        return [number for number, distance in self._neighbours.items() if distance == self.distance]
 
     def meet(self, number: int, distance: int) -> None:
         """Takes the distance that a neighbour was heard to have."""
-        _, heard, _ = self._neighbours.pop(number, (0, 0, 0))
-        if self._own:
-            self._neighbours[number] = _Neighbour(distance, heard + 1, 0)
-            if len(self._neighbours) > MOST_NEIGHBOURS:
-                del self._neighbours[max(self._neighbours, key=lambda each: self._neighbours[each].distance)]
+        self._neighbours[number] = distance
+        if len(self._neighbours) > MOST_NEIGHBOURS:
+            del self._neighbours[max(self._neighbours, key=self._neighbours.__getitem__)]
 
     def review(self, now_s: float) -> None:
         if self._own and not -1 <= now_s // self._period_s - self._own.version <= KEPT_SWEEPS:
@@ -108,39 +97,10 @@ class Calls:
             return
         if not own or call.version > own.version:
             self.has_returned |= not own or call.version > own.version + 2 * CALL_SWEEPS
-            self._called_s, own = now_s, call._replace(distance=self._kept(call.distance))
+            self.flood.topic = self.flood.topic._replace(repeats=int(len(self._neighbours) < FEW_NEIGHBOURS))
+            self._called_s, self._neighbours, own = now_s, {}, call
         elif call.distance < own.distance and now_s == self._called_s:  # later, its children have its word
             own = call
         self._own = own
         self.meet(int.from_bytes(sender, "little"), distance)
-        self.flood.topic = self.flood.topic._replace(repeats=int(len(self._neighbours) < FEW_NEIGHBOURS))
         self.flood.take(own)
-
-    def mend(self, wants_answer: bool) -> bool:
-        """At each turn. Returns whether to listen for the parents' words, which costs a battery as much as the wake.
-
-        A stake whose parents have fallen silent goes by its other neighbours. Gateways say no words.
-        """
-        own, self._turns = self._own, self._turns + 1
-        if not (wants_answer or len(self.parents) < 2 or self._turns % CALL_SWEEPS == 0):
-            return False
-        self._neighbours = {
-            number: _Neighbour(distance, 0.8 * heard, missed + 1)
-            for number, (distance, heard, missed) in self._neighbours.items()
-            if missed < MOST_MISSED or not distance
-        }
-        if own and own.distance and self._neighbours and not self.parents:
-            distance = min(each.distance for each in self._neighbours.values()) + 1
-            self._own = own._replace(distance=min(distance, self._called + DETOUR_HOPS, MOST_HOPS))
-        return True
-
-    def _kept(self, called: int) -> int:
-        """While parents are heard, a call that has missed the shortest way changes nothing, or cargo would wander."""
-        self._called, own = called, self.distance or called
-        if abs(called - own) > DETOUR_HOPS:
-            self._neighbours = {}
-        return min(own, called) if self.parents else called
-
-    def _nearer_than(self, distance: int) -> list[int]:
-        nearer = [number for number, each in self._neighbours.items() if each.distance < distance]
-        return sorted(nearer, key=lambda each: (self._neighbours[each].distance, -self._neighbours[each].heard))

@@ -116,15 +116,19 @@ class Carrier:
     def hear(self, now_s: float) -> list[bytes]:
         """Returns the receipts that were heard."""
         if now_s < self._now_s:  # the stake has taken its neighbours' time
-            self._held = {parcel: _Held(each.is_urgent) for parcel, each in self._held.items()}
-            self._parents, self._release_s, self._short_s = {}, -math.inf, -math.inf
-            self._trail.hasten()
+            self.hasten()
         heard, self._heard, self._now_s, receipts = self._heard, [], now_s, []
         for frame in heard:
             if len(frame) >= _FRAMING_BYTES and zlib.crc32(frame, self._seed) == wire.RESIDUE:
                 receipts += self._read(frame)
         self._demand()
         return receipts
+
+    def hasten(self) -> None:
+        """Ends every wait, as when the way to a gateway has returned."""
+        self._held = {parcel: _Held(each.is_urgent) for parcel, each in self._held.items()}
+        self._parents, self._release_s, self._short_s = {}, -math.inf, -math.inf
+        self._trail.hasten()
 
     def post(self, parcel: bytes, is_urgent: bool = False) -> None:
         """It is dropped if too many wait. Its origin sends it again until its receipt comes."""

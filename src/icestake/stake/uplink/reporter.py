@@ -94,6 +94,7 @@ class Reporter:
         if calls.has_returned:
             calls.has_returned = False
             self._voucher.repeat()
+            carrier.hasten()
         if self._is_gateway:
             quiet_s = now_s - self._receipted_s
             calls.call(self._agenda.mesh_s, quiet_s <= max(UPLINK_S, UPLINK_ROUNDS * self._model.round_s))
@@ -111,7 +112,7 @@ class Reporter:
                 parents = calls.parents
                 parents += calls.companions if carrier.is_unanswered(parents) else []
                 sent += carrier.speak(parents, not calls.distance)
-            if is_turn and calls.mend(wants_answer=carrier.load_bytes > 0 or self._voucher.is_awaiting):
+            if is_turn and (carrier.load_bytes or self._voucher.is_awaiting or len(calls.parents) < 2):
                 sweeper.listen_after()
         sweeper.plan(calls.distance, len(calls.parents), neighbours.listens, neighbours.crowded)
         arrived = self._take_arrived() if self._is_gateway else ()

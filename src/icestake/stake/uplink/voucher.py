@@ -103,7 +103,7 @@ class Voucher:
             return Label(roundest(max(after_s, 0.0), next_s), is_alarmed)
         if after_s < now_s - 1.1 * periods.KEPT_S:  # the office uses none so old
             return Label(0, is_alarmed)
-        return Label(roundest(max(after_s, 0.0), max(good_s, self._safe_s)), is_alarmed)
+        return Label(roundest(max(after_s, 0.0), good_s), is_alarmed)
 
     def _outgrown_s(self, now_s: float, estimate: Estimate, ahead_s: float = 0.0) -> float:
         """The time of the newest standing whose circle does not hold the region."""
