@@ -1,6 +1,7 @@
-"""A gateway's catchment with real carriers, shippers and budgets, but no estimator: `python -m benchmarks.cargo --help`.
+"""A gateway's catchment with real carriers, shippers and budgets, but no estimator.
 
-The survey only takes its bytes, and gives each link its readings at the usual times. Days of 2,000 stakes take a minute.
+The survey only takes its bytes, and gives each link its readings at the usual times.
+A day of 2,000 stakes takes about a minute and a half: python -m benchmarks.cargo --help
 """
 
 import heapq
@@ -60,6 +61,7 @@ class Node:
         self.shipper, self.log = Shipper(config, self.carrier, MemoryDisk(config.id)), Log()
         self.hearers: list[tuple[int, float]] = []
         self.parents: list[int] = []
+        self.beside: list[int] = []
         self.inbox: list[Frame] = []
         self.due, self.owed_bytes, self.woke_s, self.standing_s = 0, 0.0, 0.0, 1200.0
 
@@ -78,7 +80,10 @@ def readings_of(a: int, b: int, length_m: float, days: float, rng: random.Random
 
 def lay_out(count: int, days: float, more_loss: float, seed: int) -> tuple[list[Node], np.ndarray]:
     xy, rng, radio = survey(Layout(count, 6, seed), 1).stakes.xy, random.Random(seed), CONFIG.sheet.radio
-    nodes, pairs = [Node(number) for number in range(len(xy))], cKDTree(xy).query_pairs(radio.range_m, output_type="ndarray")
+    nodes, pairs = (
+        [Node(number) for number in range(len(xy))],
+        cKDTree(xy).query_pairs(radio.range_m, output_type="ndarray"),
+    )
     graph = coo_array((np.ones(len(pairs)), tuple(pairs.T)), (len(xy),) * 2)
     hops = shortest_path(graph, directed=False, indices=int(sites.central(xy, 1)[0]))
     for pair in pairs.tolist():
@@ -89,6 +94,7 @@ def lay_out(count: int, days: float, more_loss: float, seed: int) -> tuple[list[
         for own, other in (a, b), (b, a):
             nodes[own].hearers.append((other, passes))
             nodes[own].parents += [other] * bool(hops[other] < hops[own])
+            nodes[own].beside += [other] * bool(hops[other] == hops[own])
             nodes[own].log.held += readings
     return nodes, hops
 
@@ -98,8 +104,9 @@ def lay_out(count: int, days: float, more_loss: float, seed: int) -> tuple[list[
 @click.option("--days", default=6.0, show_default=True)
 @click.option("--survey-bytes", default=2500, show_default=True, help="An hour. It is about 6,000 on fast ice.")
 @click.option("--more-loss", default=0.0, show_default=True, help="The further share of frames that collide.")
+@click.option("--steps-aside/--no-steps-aside", default=True)
 @click.option("--seed", default=1, show_default=True)
-def main(stakes: int, days: float, survey_bytes: int, more_loss: float, seed: int) -> None:
+def main(stakes: int, days: float, survey_bytes: int, more_loss: float, seed: int, steps_aside: bool) -> None:
     (nodes, hops), rng = lay_out(stakes, days, more_loss, seed), random.Random(seed)
     taken, named = {each for node in nodes for each in node.log.held}, record.by_tag([each.address for each in nodes])
     arrived: dict[Reading, float] = {}
@@ -107,6 +114,7 @@ def main(stakes: int, days: float, survey_bytes: int, more_loss: float, seed: in
     receipts: list[tuple[int, bytes]] = []
     tally: dict[int, Counter[str]] = defaultdict(Counter)
     wakes = [(node.due, rng.random(), number) for number, node in enumerate(nodes)]
+    ring, patterns = int(np.sum(hops == 1)), [each.carrier.wake_on[0] for each in nodes]
     heapq.heapify(wakes)
 
     def plan(number: int, due: int) -> None:
@@ -129,18 +137,17 @@ def main(stakes: int, days: float, survey_bytes: int, more_loss: float, seed: in
             due = [code for at, code in receipts if at <= now]
             del receipts[: len(due)]
             carrier.take_receipts(due)
-            shipper.receipts += due
         if now_s >= node.standing_s:
             shipper.send(bytes((parcels.STANDING,)) + rng.randbytes(STANDING_BYTES - 1), is_urgent=now_s < 3600)
             node.standing_s += DAY_S * (1 if now_s > 3600 else rng.uniform(0.5, 1.5))
         shipper.step(now_s, node.log, 0.1, 0.9, now_s >= 3600)  # type: ignore[arg-type]
-        for frame in carrier.speak(node.parents, not hops[number]):
-            day["bytes a stake in ring 1"] += (len(frame) + 12) * (hops[number] == 1) / np.sum(hops == 1)
+        for frame in carrier.speak(node.parents, not hops[number], node.beside * steps_aside):
+            day["bytes a stake in ring 1"] += (len(frame) + 12) * (hops[number] == 1) / ring
             day["the gateway's bytes"] += (len(frame) + 12) * (not hops[number])
             day["bytes a stake"] += (len(frame) + 12) / len(nodes)
             for other in (other for other, passes in node.hearers if rng.random() < passes):
                 nodes[other].inbox.append(Frame(now_s, frame))
-                if nodes[other].due > now + 1 and any(each.fits(frame) for each in nodes[other].carrier.wake_on):
+                if nodes[other].due > now + 1 and patterns[other].fits(frame):
                     plan(other, now + 1)
         for parcel in carrier.arrived:
             receipts.append((now - now % IMPORT_ROUNDS + IMPORT_ROUNDS, parcels.code_of(parcel)))
@@ -156,8 +163,8 @@ def main(stakes: int, days: float, survey_bytes: int, more_loss: float, seed: in
     for number, day in tally.items():
         hours = [(arrived.get(each, np.inf) - each.last_s) / 3600 for each in taken if each.last_s // DAY_S == number]
         click.echo(
-            f"day {number}: {np.isfinite(hours).mean():.3f} of its {len(hours):,} readings are in by the end; hours for "
-            f"half and for 98%: {np.quantile(hours, (0.5, 0.98), method='higher').round(1).tolist()}"
+            f"day {number}: {np.isfinite(hours).mean():.3f} of its {len(hours):,} readings are in by the end; "
+            f"hours for half and for 98%: {np.quantile(hours, (0.5, 0.98), method='higher').round(1).tolist()}"
         )
         click.echo("    " + ", ".join(f"{name} {value:,.0f}" for name, value in sorted(day.items())))
 

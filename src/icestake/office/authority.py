@@ -14,7 +14,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from icestake.errors import UserError
 from icestake.files import write_whole
 from icestake.office.spool import Arrival
-from icestake.stake.uplink.parcels import NAME_BYTES, code_of, sender_of
+from icestake.stake.uplink.parcels import code_of, sender_of
 from icestake.stake.uplink.seals import sealed, stake_key
 
 KEY_FILE, CLAIM_FILE = "office.key", "office.json"  # in the fleet's folder
@@ -27,8 +27,8 @@ class NotTheOfficeError(Exception):
 
 def with_seals(codes: Iterable[bytes], arrivals: Iterable[Arrival], key: Ed25519PrivateKey) -> list[bytes]:
     """Each is for the stake that sent that parcel."""
-    secret, parcels = key.private_bytes_raw(), {code_of(each.parcel)[:NAME_BYTES]: each.parcel for each in arrivals}
-    return [sealed(code, stake_key(secret, sender_of(parcels[code[:NAME_BYTES]]))) for code in codes]
+    secret, parcels = key.private_bytes_raw(), {code_of(each.parcel)[:-1]: each.parcel for each in arrivals}
+    return [sealed(code, stake_key(secret, sender_of(parcels[code[:-1]]))) for code in codes]
 
 
 def private_key(path: Path, public: str) -> Ed25519PrivateKey:

@@ -15,6 +15,7 @@ from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.demands import Priority
 from icestake.stake.uplink.cargo import MARK, MOST_BYTES, Carrier
 from icestake.stake.uplink.parcels import code_of
+from icestake.stake.uplink.receipts import shortened
 
 MODEL = model_of(DataSheet(), (0.0, 0.0, 1000.0, 1000.0), 60.0)
 
@@ -63,7 +64,7 @@ def test_parcels_reach_the_gateway_and_their_receipts_return_though_frames_are_l
         net.carriers[n].post(parcel(n))
     net.run(900)
     assert net.arrived.keys() == set(map(parcel, range(1, 25))) and net.arrived.total() < 36
-    assert sum(code_of(parcel(n)) in net.receipts[n] for n in range(1, 25)) >= 23
+    assert sum(shortened(code_of(parcel(n))) in net.receipts[n] for n in range(1, 25)) >= 23
 
 
 @pytest.mark.parametrize(("is_urgent", "rounds"), [(False, 90), (True, 9)])

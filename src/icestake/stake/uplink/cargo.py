@@ -20,21 +20,25 @@ from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.demands import Action, Demand, Priority
 from icestake.stake.uplink import parcels, seals
 from icestake.stake.uplink.frames import LEAST_PAYLOAD_BYTES
-from icestake.stake.uplink.receipts import HURRIED_ROUNDS, LEISURE_ROUNDS, Trail
+from icestake.stake.uplink.receipts import HURRIED_ROUNDS, LEISURE_ROUNDS, SHORT_BYTES, Trail, shortened
 
 # journal/office/daily-records-as-cargo.md has the figures behind these.
 PATIENCE = 3  # frames without an answer before another parent is tried. Each change may double a parcel
 MOST_DOUBLINGS = 3  # of the wait, while no parent answers
 FULL_BYTES, MOST_BYTES = 640, 4096  # children then hold back all but urgent parcels; and it takes none
+ASIDE_BYTES = 320  # by which a stake beside it must be emptier, to be given what no parent has room for
 FULL_ROUNDS = 20  # a parent's word of its load counts for so long
 CHEAP_WAKE_S = 300.0  # with rounds so long, a stake can afford to wake in each
 WORTHWHILE_SHARE = 0.25  # of the bucket: a frame that is cut short by the budget is at least this large
+FULL_SHARE = 0.45  # ... or this, for routine cargo where frames do not collide
 SHORT_ROUNDS = 3  # the wait for bytes, or for room at a parent
 RELEASES, RELEASE_ROUNDS = 3, 5  # the sendings of word that readings are in the office, and the gap between them
 
-MARK, _HURRY = b"\xd1", 0x80
-_HEADER = struct.Struct("<c3s3sBB")  # the mark, the sender, the addressee, a serial with _HURRY, and the load
-_NAME_BYTES, _ANSWER_BYTES, _CHECKSUM_BYTES, _LOAD_UNIT_BYTES = 3, 2, 4, 32
+MARK, _HURRY, _ASIDE = b"\xd1", 0x80, 0x80
+_HEADER = struct.Struct(
+    "<c3s3sBB"
+)  # the mark, the sender, the addressee, a serial with _HURRY, and the load with _ASIDE
+_NAME_BYTES, _ANSWER_BYTES, _CHECKSUM_BYTES, _LOAD_UNIT_BYTES = 3, 2, 4, 40
 _NOBODY = b"\xff" * _NAME_BYTES
 _FRAMING_BYTES = _HEADER.size + _CHECKSUM_BYTES
 _KEPT_FLIGHTS = 16
@@ -49,13 +53,14 @@ class _Kind(IntEnum):
     RELEASE = 5  # readings that are in the office
 
 
-_RECEIPT_BYTES = {_Kind.RECEIPTS: parcels.CODE_BYTES, _Kind.SEALED: seals.SEALED_BYTES}
+_RECEIPT_BYTES = {_Kind.RECEIPTS: SHORT_BYTES, _Kind.SEALED: SHORT_BYTES + seals.SEAL_BYTES}
 _Sections = list[tuple[int, bytes]]
 
 
 @dataclass(slots=True)
 class _Held:
     is_urgent: bool
+    is_aside: bool = False  # it came from a stake that is no further out, so it must now go inwards
     due_s: float = -math.inf  # from when it may be sent, or sent again
     to: bytes = _NOBODY  # who was last sent it
 
@@ -65,6 +70,7 @@ class _Parent:
     load_bytes: int = 0  # as it last said, and what it has been sent since
     heard_s: float = -math.inf
     unanswered: int = 0
+    is_beside: bool = False  # it is no nearer than this stake
 
 
 class Carrier:
@@ -81,6 +87,12 @@ class Carrier:
         self.released: list[bytes] = []  # parcels of readings that neighbours say are in the office, likewise
         self._trail, self._are_wakes_cheap = Trail(model.round_s), model.round_s >= CHEAP_WAKE_S
         self._heard: list[bytes] = []
+        self._receipts: list[bytes] = []  # from the office, until the next wake
+        self._least_bytes = wire.SECTION_BYTES + self.parcel_bytes  # of a frame, if so much waits
+        if not radio.collisions:
+            self._least_bytes = max(
+                min(self._room, int(FULL_SHARE * budget.depth) - self._frame_cost), self._least_bytes
+            )
         self._held: dict[bytes, _Held] = {}
         self._parents: dict[bytes, _Parent] = {}
         self._flights: deque[tuple[bytes, bytes, list[bytes]]] = deque(maxlen=_KEPT_FLIGHTS)  # to whom, answer, parcels
@@ -117,7 +129,7 @@ class Carrier:
         """Returns the receipts that were heard."""
         if now_s < self._now_s:  # the stake has taken its neighbours' time
             self.hasten()
-        heard, self._heard, self._now_s, receipts = self._heard, [], now_s, []
+        heard, self._heard, self._now_s, receipts, self._receipts = self._heard, [], now_s, self._receipts, []
         for frame in heard:
             if len(frame) >= _FRAMING_BYTES and zlib.crc32(frame, self._seed) == wire.RESIDUE:
                 receipts += self._read(frame)
@@ -132,10 +144,9 @@ class Carrier:
 
     def post(self, parcel: bytes, is_urgent: bool = False) -> None:
         """It is dropped if too many wait. Its origin sends it again until its receipt comes."""
-        if self._is_sink:
-            self.arrived.append(parcel)
-        elif parcel not in self._held and self.load_bytes < 2 * MOST_BYTES:
-            self._held[parcel] = _Held(is_urgent)
+        self._trail.note_own(parcels.code_of(parcel))
+        if self.load_bytes < 2 * MOST_BYTES:
+            self._hold(parcel, _Held(is_urgent))
 
     def holds(self, parcel: bytes) -> bool:
         return parcel in self._held
@@ -149,27 +160,25 @@ class Carrier:
 
     def take_receipts(self, receipts: Iterable[bytes]) -> None:
         """From the office, at a gateway."""
-        for receipt in receipts:
+        for receipt in map(shortened, receipts):
             self._trail.hear_receipt(receipt, None)
-
-    def echo(self, receipt: bytes) -> None:
-        """Takes one for a parcel of the stake's own."""
-        if not self._is_sink:
-            self._trail.echo(receipt, _NOBODY)
+            self._receipts.append(receipt)
 
     def release(self, readings: Iterable[bytes]) -> None:
         """Tells the neighbours, who hold the other ends and copies, that these parcels' readings are in the office."""
         self._releases.update(dict.fromkeys(readings, RELEASES))
 
-    def speak(self, parents: Sequence[int], is_sink: bool) -> list[bytes]:
-        """The frames to send, which are paid for. `parents` are numbers, the best first.
+    def speak(self, parents: Sequence[int], is_sink: bool, beside: Sequence[int] = ()) -> list[bytes]:
+        """The frames to send, which are paid for. `parents` are numbers, the best first, as are those `beside` it.
 
         One that is no longer among them still gets the repeats, since it may have taken those parcels.
         """
         self._is_sink = is_sink
-        tried = {each.to for each in self._held.values()} - set(names := list(map(_name_of, parents)))
+        tried = {each.to for each in self._held.values()} - set(names := list(map(_name_of, (*parents, *beside))))
         names += [name for name, each in self._parents.items() if name in tried and each.unanswered < PATIENCE]
         self._parents = {name: self._parents.get(name, _Parent()) for name in names}
+        for place, name in enumerate(names[: len(parents) + len(beside)]):
+            self._parents[name].is_beside = place >= len(parents)
         if is_sink:
             self.arrived += self._held
             self._held = {}
@@ -184,7 +193,7 @@ class Carrier:
     def _read(self, frame: bytes) -> list[bytes]:
         _, sender, to, serial, load = _HEADER.unpack_from(frame)
         if parent := self._parents.get(sender):
-            parent.load_bytes, parent.heard_s = load * _LOAD_UNIT_BYTES, self._now_s
+            parent.load_bytes, parent.heard_s = load % _ASIDE * _LOAD_UNIT_BYTES, self._now_s
         self._trail.hear(sender)
         receipts, takes = [], to == self._name and self.load_bytes < MOST_BYTES
         for kind, body in wire.sections(frame[_HEADER.size : -_CHECKSUM_BYTES]):
@@ -193,20 +202,30 @@ class Carrier:
                 self._is_roused |= serial >= _HURRY
                 is_hurried = kind == _Kind.URGENT or self._are_wakes_cheap
                 if self._trail.note(parcels.code_of(body), sender, self._now_s, is_hurried):
-                    self.post(body, kind == _Kind.URGENT)
-            elif kind <= _Kind.ROUTINE and parent and to != self._name:  # which answers for any copy that is still here
+                    self._hold(body, _Held(kind == _Kind.URGENT, is_aside=load >= _ASIDE))
+            elif (
+                kind <= _Kind.ROUTINE and parent and not parent.is_beside and to != self._name
+            ):  # which answers for any copy that is still here
                 self._pass(body, sender)
             elif kind == _Kind.ANSWERS:
                 self._take_answers(sender, _split(body, _ANSWER_BYTES))
             elif kind in _RECEIPT_BYTES:
                 for receipt in _split(body, _RECEIPT_BYTES[_Kind(kind)]):
-                    self._trail.hear_receipt(receipt, sender)
+                    if self._trail.hear_receipt(receipt, sender):
+                        self._answers[frame[-_ANSWER_BYTES:]] = 2
                     receipts.append(receipt)
             elif kind == _Kind.RELEASE:
                 self.released.append(body)
         return receipts
 
+    def _hold(self, parcel: bytes, held: _Held) -> None:
+        if self._is_sink:
+            self.arrived.append(parcel)
+        else:
+            self._held.setdefault(parcel, held)
+
     def _take_answers(self, sender: bytes, answers: Sequence[bytes]) -> None:
+        self._trail.take_answers(sender, answers)
         for flight in [each for each in self._flights if each[0] == sender and each[1] in answers]:
             self._flights.remove(flight)
             self._parents.get(sender, _Parent()).unanswered = 0
@@ -231,7 +250,7 @@ class Carrier:
     def _routine_s(self) -> float:
         """When it has that much to send."""
         dues_s = [each.due_s for each in self._first.values()] if self._parents and self._is_loaded else []
-        if len(self._trail.owed) * parcels.CODE_BYTES >= self.parcel_bytes:
+        if len(self._trail.owed) * SHORT_BYTES >= self.parcel_bytes // 2:
             dues_s.append(sorted(each.due_s for each in self._trail.owed.values())[len(self._trail.owed) // 2])
         return min(dues_s, default=math.inf)
 
@@ -239,6 +258,7 @@ class Carrier:
         """A parent, and the parcels that it may be sent now: the oldest first.
 
         A repeat goes to the same parent. New cargo goes to the emptiest, which spreads the load near a gateway.
+        If all are full, it steps aside once, since the shortest ways from afar all end in a few stakes.
         """
         due = [(parcel, each) for parcel, each in self._first.items() if each.due_s <= self._now_s]
         if not (due and self._parents):
@@ -246,23 +266,41 @@ class Carrier:
         since_s, tried = self._now_s - FULL_ROUNDS * self._round_s, {each.to for _, each in due}
         loads = {name: each.load_bytes * (each.heard_s > since_s) for name, each in self._parents.items()}
         failures = {name: each.unanswered // PATIENCE for name, each in self._parents.items()}
-        to = min(loads, key=lambda name: (failures[name], name not in tried, loads[name] // self.parcel_bytes))
-        return to, [
-            (_Kind.URGENT if each.is_urgent else _Kind.ROUTINE, parcel)
-            for parcel, each in due
-            if each.to == to or loads[to] < (MOST_BYTES if each.is_urgent else FULL_BYTES)
-            if failures.get(each.to, math.inf) > failures[to] or each.to == to
+        is_full = {name: load_bytes >= FULL_BYTES for name, load_bytes in loads.items()}
+        may_go_aside = not all(each.is_urgent or each.is_aside for _, each in due)
+        choices = [
+            (
+                failures[name],
+                name not in tried,
+                is_full[name],
+                parent.is_beside,
+                loads[name] // self.parcel_bytes,
+                place,
+                name,
+            )
+            for place, (name, parent) in enumerate(self._parents.items())
+            if name in tried
+            or not parent.is_beside
+            or (may_go_aside and loads[name] + ASIDE_BYTES <= min(self.load_bytes, FULL_BYTES))
         ]
+        if not choices:
+            return _NOBODY, []
+        is_beside = self._parents[to := min(choices)[-1]].is_beside
 
-    def _notices(self) -> _Sections:
-        """Receipts, and then word of the readings that are in the office."""
+        def may_go(held: _Held) -> bool:
+            has_room = loads[to] < MOST_BYTES if held.is_urgent else not is_full[to]
+            is_free = failures.get(held.to, math.inf) > failures[to] and not (is_beside and held.is_aside)
+            return held.to == to or (has_room and is_free)
+
+        return to, [(_Kind.URGENT if each.is_urgent else _Kind.ROUTINE, parcel) for parcel, each in due if may_go(each)]
+
+    def _due_receipts(self) -> _Sections:
         due = self._trail.due(self._now_s)
-        sections: _Sections = [
-            (kind, b"".join([each for each in due if len(each) == size][: self.parcel_bytes // size]))
+        return [
+            (kind, b"".join([each for each in due if len(each) == size][: self.parcel_bytes // 2 // size]))
             for kind, size in _RECEIPT_BYTES.items()
             if due and len(due[0]) == size
         ]
-        return sections + [(_Kind.RELEASE, each) for each in self._releases if self._now_s >= self._release_s]
 
     def _demand(self, is_first: bool = True) -> tuple[bytes, _Sections, Demand | None]:
         """Asks for the bytes of a frame that is worth its framing, or a busy mesh would take every one.
@@ -275,11 +313,14 @@ class Carrier:
         to, cargo = self._offered()
         answers = b"".join(self._answers)[: self.parcel_bytes // _ANSWER_BYTES * _ANSWER_BYTES] if is_first else b""
         pressing: _Sections = [(_Kind.ANSWERS, answers)] if answers else []
-        pressing += [each for each in cargo if each[0] == _Kind.URGENT]
-        waiting = pressing + self._notices() + [each for each in cargo if each[0] != _Kind.URGENT]
+        releases = [(_Kind.RELEASE, each) for each in self._releases if self._now_s >= self._release_s]
+        is_urgent, waiting = bool(cargo) and cargo[0][0] == _Kind.URGENT, pressing + self._due_receipts()
+        waiting += [*cargo, *releases] if is_urgent else [*releases, *cargo]
         size_bytes = sum(wire.SECTION_BYTES + len(body) for _, body in waiting)
-        size_bytes = self._frame_cost + min(size_bytes, wire.SECTION_BYTES + self.parcel_bytes)
-        demand = Demand(Action.SEND, Priority.REPORT if pressing else Priority.BULK, size_bytes=size_bytes)
+        size_bytes = self._frame_cost + min(
+            size_bytes, wire.SECTION_BYTES + self.parcel_bytes if is_urgent else self._least_bytes
+        )
+        demand = Demand(Action.SEND, Priority.REPORT if pressing or is_urgent else Priority.BULK, size_bytes=size_bytes)
         self._budget.agenda.post("cargo", demand if waiting else None)
         return to, waiting, demand if waiting else None
 
@@ -316,14 +357,15 @@ class Carrier:
             to = self._trail.owed[receipts[0]].to if receipts else _NOBODY
             is_hurried = bool(receipts) and self._trail.owed[receipts[0]].is_hurried
         self._serial = (self._serial + 1) % _HURRY
-        load = min(self.load_bytes // _LOAD_UNIT_BYTES, 255)
+        load = min(self.load_bytes // _LOAD_UNIT_BYTES, _ASIDE - 1) | _ASIDE * bool(
+            cargo and self._parents[to].is_beside
+        )
         data = _HEADER.pack(MARK, self._name, to, self._serial | _HURRY * is_hurried, load)
         data += b"".join(wire.section(*each) for each in sections)
         frame = data + zlib.crc32(data, self._seed).to_bytes(_CHECKSUM_BYTES, "little")
         if cargo:
             self._note_flight(to, frame[-_ANSWER_BYTES:], cargo, HURRIED_ROUNDS if is_hurried else LEISURE_ROUNDS)
-        for receipt in receipts:
-            self._trail.note_sent(receipt, self._now_s)
+        self._trail.note_sent(receipts, frame[-_ANSWER_BYTES:], self._now_s)
         for kind, body in sections:
             if kind == _Kind.ANSWERS:
                 self._answers -= Counter(_split(body, _ANSWER_BYTES))

@@ -14,7 +14,7 @@ READINGS, AUDIT, STANDING, SWEPT, RECORD = 2, 8, 9, 10, 11  # a parcel's first b
 READ = "reading"  # the one kind of item that is no alarm
 ALARM_KINDS = "gps", "ranging", "moved", "clock", "lost", "cut", "opening", "speed", "spares", "unproven"
 ITEM_KINDS = *ALARM_KINDS[:7], READ, *ALARM_KINDS[7:]
-CODE_BYTES, NAME_BYTES = 8, 7  # the first of a code's bytes are the same in both kinds of receipt
+CODE_BYTES, NAME_BYTES = 8, 4  # the first of a code's bytes are the same in both kinds of receipt
 HEAD_BYTES = 1 + ADDRESS_BYTES
 _AUDIT, LAST_S = struct.Struct("<IIH"), 2**32 - 1
 _UNKNOWN_FILL, _NO_ROOM = 126, 127  # other fills are in per cent
@@ -47,7 +47,7 @@ def code_of(parcel: bytes) -> bytes:
 
 def shortfall_of(code: bytes) -> bytes:
     """The receipt for a parcel whose audit counts more readings than the office has."""
-    return code[:NAME_BYTES] + bytes((code[NAME_BYTES] ^ 1,))
+    return code[:-1] + bytes((code[-1] ^ 1,))
 
 
 def fill_code(fill: float | None) -> int:

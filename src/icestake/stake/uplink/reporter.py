@@ -76,7 +76,6 @@ class Reporter:
     def take_receipts(self, codes: Sequence[bytes]) -> None:
         self._carrier.take_receipts(codes)
         self._receipted_s = self._now_s if codes else self._receipted_s
-        self._shipper.receipts += codes
 
     def listen(self, now_s: float) -> None:
         self._shipper.receipts += self._carrier.hear(now_s)
@@ -111,7 +110,8 @@ class Reporter:
             if is_heard or is_turn:
                 parents = calls.parents
                 parents += calls.companions if carrier.is_unanswered(parents) else []
-                sent += carrier.speak(parents, not calls.distance)
+                beside = [each for each in calls.companions if each not in parents]
+                sent += carrier.speak(parents, not calls.distance, beside)
             if is_turn and (carrier.load_bytes or self._voucher.is_awaiting or len(calls.parents) < 2):
                 sweeper.listen_after()
         sweeper.plan(calls.distance, len(calls.parents), neighbours.listens, neighbours.crowded)

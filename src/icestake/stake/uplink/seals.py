@@ -6,7 +6,7 @@ import hmac
 from icestake.stake.ports import ADDRESS_BYTES
 from icestake.stake.uplink.parcels import CODE_BYTES
 
-SEALED_BYTES = CODE_BYTES + 4  # a forger must try seals on air, at some twenty a second
+SEAL_BYTES = 4  # a forger must try seals on air, at some twenty a second
 
 
 def stake_key(office_secret: bytes, address: int) -> bytes:
@@ -14,7 +14,7 @@ def stake_key(office_secret: bytes, address: int) -> bytes:
 
 
 def sealed(code: bytes, key: bytes) -> bytes:
-    return code + hashlib.blake2b(code, key=key, digest_size=SEALED_BYTES - CODE_BYTES).digest()
+    return code + hashlib.blake2b(code, key=key, digest_size=SEAL_BYTES).digest()
 
 
 def is_believed(receipt: bytes, key: bytes) -> bool:

@@ -15,7 +15,8 @@ from icestake.stake.ports import DAY_S, Reading, StakeConfig, address
 from icestake.stake.uplink import parcels, record, seals
 from icestake.stake.uplink.audits import COUNT_S, Audits
 from icestake.stake.uplink.cargo import FULL_BYTES, Carrier
-from icestake.stake.uplink.parcels import CODE_BYTES, NAME_BYTES, Audit, code_of
+from icestake.stake.uplink.parcels import NAME_BYTES, Audit, code_of
+from icestake.stake.uplink.receipts import SHORT_BYTES
 
 # journal/office/daily-records-as-cargo.md has the figures behind these.
 SHIP_S = 7200.0  # the least time between records ...
@@ -25,7 +26,7 @@ RESHIP_S, MOST_RESHIP_S = (
     0.75 * DAY_S,
     3 * DAY_S,
 )  # the wait for the receipt of readings, which doubles while none comes
-RESEND_ROUNDS = 150  # the same for any other parcel, up to a day
+RESEND_ROUNDS = 150  # the same for an urgent parcel, up to a day
 OTHERS_S = 3 * DAY_S  # a reading that its taker has not got collected by then is sent by whoever holds it
 MARK_S = 1800.0  # receipts are gathered for this long, since each use of them reads the whole disk
 MOST_AWAITED = 64
@@ -60,7 +61,9 @@ class Shipper:
         """Any parcel that the office gives a receipt for."""
         readings = parcels.unpack_readings(parcel) if parcel[0] == parcels.READINGS else ()
         audit = parcels.unpack_audit(parcel) if parcel[0] == parcels.AUDIT else None
-        self._post(_Awaited(parcel, math.inf, RESEND_ROUNDS * self._round_s, readings, audit, True, is_news), is_urgent)
+        wait_s = RESEND_ROUNDS * self._round_s
+        wait_s = wait_s if is_urgent else max(wait_s, self._reship_s / 2)
+        self._post(_Awaited(parcel, math.inf, wait_s, readings, audit, True, is_news), is_urgent)
 
     def hurry(self, readings: Sequence[Reading], is_news: bool) -> None:
         """Sends them ahead of their record."""
@@ -154,7 +157,7 @@ class Shipper:
     def _settle(self, ledger: Ledger) -> None:
         receipts, self.receipts = self.receipts, []
         for receipt in receipts:
-            if receipt[:NAME_BYTES] in self._awaited and seals.is_believed(receipt, self._key or b""):
+            if receipt[:NAME_BYTES] in self._awaited:
                 self._take_receipt(receipt)
         released, self._carrier.released = self._carrier.released, []
         for parcel in released:
@@ -169,16 +172,18 @@ class Shipper:
     def _take_receipt(self, receipt: bytes) -> None:
         done, audits = self._awaited[receipt[:NAME_BYTES]], self._audits
         code = code_of(done.parcel)
-        if receipt[:CODE_BYTES] not in (code, parcels.shortfall_of(code)):
+        told = code[:-1] + receipt[NAME_BYTES:SHORT_BYTES]
+        if told not in (code, parcels.shortfall_of(code)) or not seals.is_believed(
+            told + receipt[SHORT_BYTES:], self._key or b""
+        ):
             return
         self.withdraw(done.parcel)
-        self._carrier.echo(receipt)
         self._carrier.release(self._pack(done.readings))
         self._safe += done.readings
         audits.lacking.difference_update(done.readings)
         if not done.is_repeated:
             self._trip_s, self._reship_s = max(self._now_s - done.sent_s, 0.0), RESHIP_S
-        if done.audit and receipt[:CODE_BYTES] != code:
+        if done.audit and told != code:
             with suppress(DiskError):  # the next audit is answered too
                 self._take_shortfall(done.audit)
 
