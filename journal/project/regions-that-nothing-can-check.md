@@ -7,6 +7,8 @@ Narrowed or argued, and not yet settled: R1, R4, R6, R7, R9, R16, R17, R44
 [A second reading](../checking/a-second-reading-of-the-tests-after-0.10.0.md) left these rows open, since refusing or closing would be a design. This entry fixes the part of each that a design can reach, and argues the rest.
 **The arguments have had no second reader yet.** Until they have, their cases stay in the known issues.
 
+**Later:** a reader rejected most of them. See [new fleets](../receivers/a-new-fleet-uses-no-unmarked-receiver.md), [small offsets](../receivers/a-faint-miss-of-the-mark.md), [few links](../planning/ground-on-few-links-is-closed.md) and [fast ice](../faults/a-last-row-on-fast-ice.md).
+
 ## One model for unproven receivers
 
 A receiver is unproven if it has no mark, or if the ice outran its mark before its track began. A fleet that was planted before marks existed has no others, and neither has a district that loses its disks a day after its planting.

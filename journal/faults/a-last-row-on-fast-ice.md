@@ -1,0 +1,30 @@
+# A last row on ice that is too fast
+
+Entry: R44
+
+This settles the stake that is switched off. [One survey in four on ice of 13 times the bound](tracks-that-believe-the-bound.md) fell just under 90% coverage with all stakes running, which I did not run again.
+
+**Problem.** Receivers need hours to disprove the speed bound. A stake that was switched off meanwhile left a row that grew by the stated bound. With half the stakes off on ice of 14 m a day and a bound of 3, coverage fell to 0.50.
+
+| option | |
+| --- | --- |
+| Grow every estimate by the speed that the fixes leave open | [Rejected twice](growth-before-the-speed-is-known.md), since handhelds and the office carry estimates for an hour, and would close in every survey's first hours. |
+| Grow only where the fixes' mean speed passes the bound | It leaves the stake that goes off in the first half hour. Not built. |
+| **Grow the published row, and tell handhelds and the office the plain estimate** | Chosen. Only the row is carried for ever. The others stop vouching for a stake when its lease ends, and the office then bars it at the raised bound. |
+
+`publish/headroom.py` adds the excess to each row's growth as it leaves the stake. It also adds slack for the time after which a running stake would count its silence as long, so a storm closes no sooner than it did. No frame changes.
+
+## What it took to keep `widening`
+
+- My first form gave a row new slack though it had no new evidence, and `check` named that. Slack is now at most the last row's, carried on.
+- A stake that is paused must hold its last row on waking, so the growth that it slept through is added to its region.
+- A row that grows by 50 m a day leaves the survey's circle after about three weeks. So the circle of a restarted stake now allows for that speed since its last evidence.
+
+## Cost
+
+On slow ice the open speed is 45 m a day in the first hour, 13 in the second and 7 in the third. A stake that dies then is soon unusable, where it used to count as open for half a day. A route from a run's own folder that must last for hours can be refused in that time.
+[The scoreboard](../receivers/a-faint-miss-of-the-mark.md#cost) shows no cost, but none of those grounds has an early crash.
+
+The office's own copy of such a row still grows by the stated bound.
+
+**Tests.** `tests/stake/publish/test_headroom.py`. Its first case was an expected failure.
