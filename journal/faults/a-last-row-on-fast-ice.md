@@ -22,7 +22,7 @@ This settles the stake that is switched off. [One survey in four on ice of 13 ti
 
 ## Cost
 
-On slow ice the open speed is 45 m a day in the first hour, 13 in the second and 7 in the third. A stake that dies then is soon unusable, where it used to count as open for half a day. A route from a run's own folder that must last for hours can be refused in that time.
+On slow ice the open speed is 45 m a day in the first hour, 13 in the second and 7 in the third. A stake that dies then is soon unusable, where it used to count as open for about a day. A route from a run's own folder that must last for hours can be refused in that time.
 [The scoreboard](../receivers/a-faint-miss-of-the-mark.md#cost) shows no cost, but none of those grounds has an early crash.
 
 The office's own copy of such a row still grows by the stated bound.

@@ -25,6 +25,7 @@ The sweep that `provision` uses stopped at the outermost weak part, which is eno
 | `provision` refuses necks on batteries | It goes by planned links, and refuses a whole survey for one place. |
 
 **Cost.** The clear share of `demo`, `three-receivers` and 1,000 stakes of `frostmark` did not change, on [the scoreboard's](../receivers/a-faint-miss-of-the-mark.md#cost) five runs. That of `six-neighbours` fell no more than its open share.
+A traverse of two rows is closed beyond its last receiver, if ten stakes stand there.
 No route crosses such a neck on batteries without an inspection. Each map now takes a sparse solve, or two on batteries, which I did not time at full size.
 
 ## R16's regions

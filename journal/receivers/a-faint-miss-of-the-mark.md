@@ -9,7 +9,7 @@ I had [argued](../project/regions-that-nothing-can-check.md) that a narrower gat
 
 - A receiver that starts over 2.3 deviations (1.5 m) from its mark has missed *faintly*. It is used, and announces a doubt of 1.1 m on each axis, in the verdict that beacons already carry.
 - Its first six fixes try it again, by where its track puts its start. By arithmetic, one sound receiver in 14 begins so and one in 100 stays so, while one that is 2.5 m off escapes once in 20.
-- Where two proven anchors have that doubt, a stake widens its region by twice it in quadrature. That is the pooling: the other anchors may share the offset, and have passed by chance.
+- Where two proven anchors have that doubt, a stake widens its region by twice it in quadrature. That is the pooling: the other anchors may share the offset, and have passed by chance. A GPS stake that has the doubt itself adds nothing, which I changed after the runs below, and checked on the test's two seeds.
 - The doubt is the same for every faint miss, so no region is computed from a mark. It is kept on disk, and only a better mark ends it later.
 
 ## Options

@@ -23,6 +23,7 @@ def write(
     planted_s=0,
     means=None,
     errors_m=None,
+    receivers=(0, 1, 2),
     **settings,
 ):
     """`track(hour)` is where the stakes are, and `runs(hour)` which of them publish and range, every `every_h`.
@@ -42,7 +43,7 @@ def write(
     links = staged.readings(lambda t_s: track(t_s / HOUR_S), times_s, rng, heard=0.95)
     link, time = links.link_of(np.arange(len(links.t_s))), np.searchsorted(times_s, links.t_s)
     links = links.without(~(running[time, links.a[link]] & running[time, links.b[link]]))
-    ids, gps = [f"S{row}" for row in range(len(xy))], np.arange(len(xy)) < 3
+    ids, gps = [f"S{row}" for row in range(len(xy))], np.isin(np.arange(len(xy)), receivers)
     stakes = Stakes(
         ids, *(xy if waypoints is None else waypoints).T, zeros, gps, zeros, zeros, zeros + planted_s, [()] * len(xy)
     )

@@ -45,7 +45,8 @@ def test_the_gap_behind_a_small_slab_is_barred(tmp_path, width_m, line, by_m):
 @pytest.mark.parametrize("width_m", [1.5, 2, 3, 4.5])
 def test_a_narrow_gap_along_a_traverse_of_two_rows_is_barred(tmp_path, width_m):
     xy, line = staged.grid(9, 2, np.random.default_rng(2), 0.1), [(10, 22), (350, 22)]
-    run = write(tmp_path, moving(xy[:, 1] > 22, lambda hour: (0, width_m * (hour > 6)), xy), 12)
+    track = moving(xy[:, 1] > 22, lambda hour: (0, width_m * (hour > 6)), xy)
+    run = write(tmp_path, track, 12, receivers=(0, 1, 2, 17))  # or its far end would hang on few links, and be closed
     assert [round(clear_m(ground, line)) for ground in grounds(run, 6, 12)] == [340, 0]
 
 

@@ -50,7 +50,8 @@ class Unexcluded:
         """Where several proven anchors are in doubt, the rest may share their offset, and have passed by chance."""
         least_m = ROUNDED * (doubt_m := self._station.mark.faint_doubt_m)
         doubted = [each for each in self._beacons.held.values() if each.verdict.doubt_m > least_m]
-        return SHOWN_REACH * doubt_m * (sum(each.is_proven for each in doubted) >= UNTESTED)
+        is_held = any(each.tag == self._beacons.own_tag for each in doubted)  # by its own doubt already
+        return SHOWN_REACH * doubt_m * (sum(each.is_proven for each in doubted) >= UNTESTED and not is_held)
 
     def _offset_m(self, now_s: float, fellows: Callable[[float], Fellows], is_thin: bool) -> float:
         beacons, round_s = self._beacons, self._model.round_s

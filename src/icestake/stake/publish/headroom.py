@@ -15,7 +15,8 @@ class Headroom:
     def __init__(self, model: Model, grace_s: float) -> None:
         self._model, self._grace_s = model, grace_s
         self._last: tuple[Estimate, Estimate] | None = None  # as it came, and as it went out
-        self._last_s = self._owed_m = 0.0
+        self._last_s = 0.0
+        self.owed_m = 0.0  # by which rows have outgrown the estimate since its evidence
 
     def widen(self, estimate: Estimate, now_s: float, excess_m_per_s: float) -> Estimate:
         """`excess_m_per_s` is how much faster the ice may be than the estimate allows for."""
@@ -25,11 +26,11 @@ class Headroom:
             return estimate
         slack_m = estimate.slack_m + excess_m_per_s * self._grace_s
         if came and went and estimate.age_s >= came.age_s + dt_s - _SAME_S:  # it must hold the last row, carried on
-            self._owed_m += max(went.grown_m(dt_s, bound) - came.grown_m(dt_s, bound), 0.0)
+            self.owed_m += max(went.grown_m(dt_s, bound) - came.grown_m(dt_s, bound), 0.0)
             slack_m = min(slack_m, went.carried(dt_s, bound).slack_m)
         else:
-            self._owed_m = 0.0
-        if excess_m_per_s or self._owed_m or slack_m != estimate.slack_m:
-            wider, growth = estimate.carried(0.0, bound, self._owed_m), estimate.growth_m_per_s + excess_m_per_s
+            self.owed_m = 0.0
+        if excess_m_per_s or self.owed_m or slack_m != estimate.slack_m:
+            wider, growth = estimate.carried(0.0, bound, self.owed_m), estimate.growth_m_per_s + excess_m_per_s
             self._last = estimate, wider._replace(growth_m_per_s=growth, slack_m=slack_m)
         return self._last[1]

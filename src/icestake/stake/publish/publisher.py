@@ -114,6 +114,7 @@ class Publisher:
         if (last := self._last) is None:
             return Explanation("no place", {})
         terms = defaultdict(float, silence=reach_m(last.region, last.x, last.y) - self._fresh_reach_m)
+        terms["silence"] += self._headroom.owed_m
         for source, effect, size_m in self._drawn.findings:
             terms[source] += 0.0 if effect is Effect.WITHHOLDING else size_m
         return Explanation(self._drawn.basis, {name: round(float(m), 3) for name, m in terms.items() if m >= 0.001})
