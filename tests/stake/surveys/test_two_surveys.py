@@ -64,6 +64,5 @@ def test_a_survey_is_placed_as_if_the_other_were_not_there(tmp_path, alone, othe
 
 def test_no_frame_of_a_stake_begins_like_one_of_the_map():
     framer = wire.Framer(1, 0, 0, 0, 48, 0)
-    framer.has_gps, framer.spacing = True, 3
     for framer.has_gps, framer.spacing in product((False, True), range(8)):
         assert not any(map(is_of_the_map, framer.frames(b"") + framer.frames(bytes(100))))
