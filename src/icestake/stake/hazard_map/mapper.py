@@ -133,13 +133,13 @@ class Mapper:
         if is_sent:
             herald.note_sent(now_s)
         if not is_brief and herald.speak(now_s, self._budget.is_map_hushed):
-            is_sent = True
             herald.note_sent(now_s)
             self._keep_bearings()
-        if is_sent:
-            self._neighbours.pulsed_s = now_s
         self._was_on_duty = self._was_on_duty if is_brief else was_on_duty
-        return self._sender.take()
+        sent = self._sender.take()
+        if any(frames.kind_of(each) != frames.PLAIN for each in sent):
+            self._neighbours.spares_s = now_s
+        return sent
 
     def demand(self) -> None:
         """Before a sleep. The survey must wake to learn that a duty has begun or ended, or of a check."""
@@ -199,10 +199,10 @@ class Mapper:
         """To a stake that has restarted, and may have lost its disk."""
         return self._witness.hear_recant(tag) or self._cracks.is_open_to(tag) or bool(self._amnesia.record())
 
-    def _note_pulse(self, tag: int | None, arrived_s: float) -> None:
+    def _note_pulse(self, tag: int | None, arrived_s: float, has_spares: bool = True) -> None:
         for address, peer in self._neighbours.peers.items():
             if address & TAG == tag:
-                peer.pulsed_s = arrived_s
+                peer.pulsed_s, peer.spares_s = arrived_s, arrived_s if has_spares else peer.spares_s
 
     def _hear(self, now_s: float, arrived_s: float, kind: int, body: bytes) -> None:
         tag, around = tag_in(body), self.vicinity
@@ -211,7 +211,7 @@ class Mapper:
             self.spot_checks.seek(now_s, tag)
         if (known := around.hear(arrived_s, body)) and known.doubt == VOUCHES:
             self.spot_checks.note_word(tag, known)
-        self._note_pulse(tag, arrived_s)
+        self._note_pulse(tag, arrived_s, kind != frames.PLAIN)
         if kind == frames.GAPS and len(body) % WORD.size == 0:
             self._cracks.hear(now_s, body)
             self._witness.hear(now_s, body)

@@ -70,7 +70,7 @@ class Peer:
     __slots__ = (
         "address", "admitted_s", "aged_m", "altitude", "arrived_s", "asked", "asked_s", "awaited_s", "boot", "era",
         "flat_m", "has_gps", "heard_s", "is_beyond", "is_full", "is_proven", "link", "listed_m", "met", "patch",
-        "pulsed_s", "readings", "severed_s", "slant_m", "slot", "spacing", "stamp", "steep", "tries",
+        "pulsed_s", "readings", "severed_s", "slant_m", "slot", "spacing", "spares_s", "stamp", "steep", "tries",
     )  # fmt: skip
 
     def __init__(self, address: int, slot: int, met: int, message: wire.Message) -> None:
@@ -79,7 +79,8 @@ class Peer:
         self.stamp = b""  # of its boot, if it has restarted
         self.admitted_s = self.heard_s = self.asked_s = 0.0
         self.arrived_s = 0.0  # its last frame, which may have been held until `heard_s`
-        self.pulsed_s = -math.inf  # when its last pulse arrived
+        self.pulsed_s = -math.inf  # when its last frame of the map arrived ...
+        self.spares_s = -math.inf  # ... and the last that promised spare appointments
         self.awaited_s = -math.inf  # when this stake was last back in contact, if the peer was present before
         self.readings: list[Reading] = []
         self.link: LinkRange | None = None
@@ -148,7 +149,7 @@ class Neighbours:
         self.review_round = 0  # when to look for links that want ranging; 0 after any change
         self._deaf_round = 0
         self.heard_s = self._noted_s = 0.0  # when any peer was last heard; the same as of the wake before
-        self.pulsed_s = -math.inf  # when this stake last sent a pulse
+        self.spares_s = -math.inf  # when this stake last promised spare appointments
         self._hearing_s = 0.0  # since when there has been no lull
         slow_s = 3600.0 * 2000 / max(model.sheet.radio.budget_bytes_per_hour, 1)  # small budgets speak less often
         self.absent_s = max(ABSENT_ROUNDS * model.round_s, slow_s)

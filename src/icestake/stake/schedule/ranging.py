@@ -25,6 +25,7 @@ from icestake.stake.schedule.ration import Ration
 from icestake.stake.schedule.speaker import HEARTBEAT_ROUNDS, RESUMING_ROUNDS, Speaker
 
 YOUNG_RESULTS, SOON = 3, 0.45  # a trend with fewer is ranged after this share of the time that makes a peer absent
+EARLY_SHARE = 0.24  # of the time between a link's results
 TAKE_OVER = 1.6  # the other end acts when the asker is this many times late
 WATCH_ROUNDS = 12  # a stake has a result at least this often, so that it notices a move or a gap ...
 PULSE_EARLY_ROUNDS, PULSE_LATE_ROUNDS = 5, 3  # on a pulse it takes one so much sooner, and wakes for one so much later
@@ -244,7 +245,8 @@ class Ranger:
         due, watch_s = self._due(self._neighbours.present(now_s), now_s)[0], self._result_s + self._watch_s
         lead_s = PROBING_ROUNDS * self._model.round_s
         rested = self._rested(due)
-        watched = rested[:LEASED_CHOICE] if self._is_leased else rested
+        soon = [peer for peer in rested if self._is_mine(peer) and self._is_slot(self._intervals[peer], watch_s)]
+        watched = rested[:LEASED_CHOICE] if self._is_leased else soon or rested
         wanted = {
             peer: max(min(due_s, watch_s if peer in watched else math.inf, self._suspect_s(peer) - lead_s), 0.0)
             for due_s, _, peer in due
@@ -383,7 +385,7 @@ class Ranger:
     def _digest(self, peer: Peer, now_s: float, range_m: float) -> list[Reading]:
         """The readings that a result completes."""
         link, interval, gap_s = peer.link, self._interval(peer, now_s), self._ration.gap_s(peer)
-        is_mine, is_slot = self._is_mine(peer), now_s >= interval.slot_s
+        is_mine, is_slot = self._is_mine(peer), self._is_slot(interval, now_s)
         interval.probe_s = math.inf
         if is_slot:
             interval.slot_s = self._next_slot_s(peer, now_s)
@@ -505,6 +507,10 @@ class Ranger:
         has_grown = range_m - peer.link.at(peer.asked_s) > allowed_m / (1 + (interval.grown >= SURELY_GROWN))
         interval.grown = (interval.grown + 1) * has_grown
         return has_grown
+
+    def _is_slot(self, interval: Interval, now_s: float) -> bool:
+        """On a battery a result takes a wake, so one that is a little early serves for the link's fixed time."""
+        return now_s >= interval.slot_s - EARLY_SHARE * self._period_s * bool(self._model.sheet.power)
 
     def _next_slot_s(self, peer: Peer, after_s: float) -> float:
         """Each link has its own fixed times, so that a day's normal point is much like the last."""

@@ -207,7 +207,7 @@ class Timetable:
         if is_sought and not self._is_listener and timer_s < self._answers_until_s:
             longer_s = min(timer_s + (PROMISED_ROUNDS + 2) * round_s, BUSY_ROUNDS * round_s)
             self._answers_until_s = max(self._answers_until_s, longer_s)
-        has_pulsed = self._has_spares(around.neighbours.pulsed_s)
+        has_pulsed = self._has_spares(around.neighbours.spares_s)
         answer = None if timer_s < self._answers_until_s else windows.answering(offset_s, self.is_alone, has_pulsed)
         missed = around.sought().union(around.neighbours.peers if self.is_alone else ())
         others = len(around.neighbours.peers.keys() - missed)
@@ -267,7 +267,7 @@ class Timetable:
         for due_s, address in sorted(wanted, key=lambda each: each[1] not in failing):
             from_s = max(due_s - self._survey_s + self._began_s + self._guard_s, self._timer_s + notice_s)
             is_soon = from_s < self._timer_s + self._round_s
-            has_spares = is_soon and address in peers and self._has_spares(peers[address].pulsed_s, 2)
+            has_spares = is_soon and address in peers and self._has_spares(peers[address].spares_s, 2)
             for first_s, period_s in windows.appointments(address, has_spares) if from_s < at_s else ():
                 if period_s > self._round_s and (spans := self._spans.get(address)):
                     first_s += self._dice.roll() * spans * windows.span_s
