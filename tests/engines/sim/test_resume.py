@@ -80,7 +80,9 @@ def test_a_sim_that_is_stopped_again_and_again_and_moved_ends_with_the_same_rows
         out = out.rename(tmp_path / str(step))
     usage = run_sim(scenario, out, 2, resume=True)
     assert rows(out) == unbroken[1] and {"collected", "disks", "handhelds", "alarms"} <= unbroken[1].keys()
-    stake_rounds = {(row["stake"], row["t_s"] // scenario.round_s) for row in table(out, "estimates")}
+    woken = {(row["stake"], row["t_s"] // scenario.round_s): row["next_s"] for row in table(out, "estimates")}
+    slept = {(stake, at + 1) for (stake, at), next_s in woken.items() if next_s and (stake, at + 2) in woken}
+    stake_rounds = woken.keys() | slept  # a sleep of just over a round can pass one by
     assert (usage.workers, usage.stake_rounds) == (workers, len(stake_rounds))
     assert check_runs(out).to_json() == check_runs(unbroken[0].parent / "run").to_json()
     assert not (out / "checkpoint").exists()

@@ -40,7 +40,7 @@ def make_greedy(stake: Stake, rng: random.Random, hoarding: float) -> None:
         return Incarnation.hear(life, *arguments)
 
     wanted: list[int] = []
-    life.hear, life.attend, life.speak, life.relay = hear, attend, speak, frames
+    life.hear, life.attend, life.speak, stake._relay.speak = hear, attend, speak, frames
 
 
 @settings(max_examples=40, deadline=None)
@@ -95,7 +95,7 @@ def test_a_relay_that_spends_a_full_bucket_is_not_refunded_by_the_next_wake():
         budget.spend(budget.available)
         return []
 
-    stake.life.relay = relay
+    stake._relay.speak = relay
     stake.relay(START_S + 1190, [], 1190.0)
     stake.listen(START_S + 1200, [], [], 1200.0)
     assert budget.available <= 10 * budget.bytes_per_s + 1
@@ -104,7 +104,8 @@ def test_a_relay_that_spends_a_full_bucket_is_not_refunded_by_the_next_wake():
 def test_the_operator_is_told_of_what_was_dropped():
     sheet = replace(DataSheet(), radio=RadioSheet(budget_bytes_per_hour=900))
     stake = Stake(StakeConfig("a", 0.0, BOX, 60.0, sheet), MemoryDisk("a"), START_S)
-    stake.life.relay = lambda *_: [bytes(200)]
+    stake._relay.speak = lambda *_: [bytes(200)]
     assert stake.relay(START_S + 1, [], 1.0) == []
+    del stake._relay.speak
     output = stake.speak([None] * len(stake.listen(START_S + 60, [], [], 60.0)))
     assert "dropped 212 bytes that would have passed its hourly budget" in output.notes
