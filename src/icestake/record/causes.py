@@ -33,7 +33,7 @@ CAUSES = {
     "link_faults": "some of its ranges disagree, and it cannot tell which are wrong",
     "worst_fault": "one wrong range could misplace it, and too few others would show that",
     "rivals": "another place near by fits its ranges almost as well",
-    "weak_joint": "it hangs on a weak joint or a long span, which may have bent",
+    "weak_joint": "few links join it to the GPS stakes, and that joint or span may have bent",
     "bend": "it stands in a narrow strip, which may have bent",
     "neck": "it stands at or behind a single line of stakes, which an obstacle may have shifted",
     "obstacle": "an obstacle seems to lengthen the ranges at a narrow place near it",
