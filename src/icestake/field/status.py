@@ -292,7 +292,7 @@ def _rows(status: Data) -> Iterator[tuple[str, str]]:
 
 
 def _closed(counts: dict[str, int], stakes: list[Data]) -> Iterator[tuple[str, str]]:
-    yield "closed", f"{sum(counts.values()):,} stakes" if counts else "none"
+    yield "closed", f"{sum(counts.values()):,} of the stakes" if counts else "none"
     examples = {each["closed_by"]: each["id"] for each in reversed(stakes)}
     for cause, count in counts.items():
         yield "", f"  {count:,} like {examples[cause]!r}: {CAUSES[cause]}"
