@@ -447,7 +447,8 @@ class LocalFrame:
         self.patch, self.edge = whole, edgeness(whole.points)
         head = struct.pack(f"<BB{len(self._nlos[:7])}H", self.id, len(self._nlos[:7]), *self._nlos[:7])
         record = head + pack_patch(sent, model)
-        if (is_refresh or self._outbox.is_sprinting) and self.id == former_id and self._nlos == nlos:
+        is_draft = self._outbox.is_sprinting or (model.sheet.radio.collisions and self._builds > 1)  # one of a series
+        if (is_refresh or is_draft) and self.id == former_id and self._nlos == nlos:
             self._outbox.renew(wire.PATCH, None, record)
         else:
             self._outbox.post(wire.PATCH, None, record, eager=2)
