@@ -230,11 +230,13 @@ class Incarnation:
 
     def keep_appointment(self, address: int) -> list[int]:
         """Begins a brief wake, with one link or none. `leave_appointment` ends it."""
-        return self._links.keep_appointment(self._clock.now_s, address)
+        return self._links.keep_appointment(self._clock.now_s, address) if address >= 0 else []
 
     def leave_appointment(self, ranges_m: Sequence[float | None]) -> Output:
         standing = set(self._alarms.standing)
-        self._take_ranges(now_s := self._clock.now_s, ranges_m)
+        now_s = self._clock.now_s
+        if self._planner.peer >= 0:
+            self._take_ranges(now_s, ranges_m)
         self._planner.agenda.post_due("readings", Action.SEND, self._readings_due_s)
         if self.displacement.is_in_doubt:
             self._planner.rouse(Effort.THOUGHT)

@@ -46,6 +46,9 @@ def play(tmp_path, stakes, sleep, say=lambda *_: [], ask=lambda *_: [], **keys):
         def __init__(self, config, disk, now_s):
             self.row, self.disk = int(config.id[1:]), disk
 
+        def read_gauges(self, gauges):
+            pass
+
         def listen(self, now_s, frames, fixes, timer_s):
             self.timer_s, self.payloads = timer_s, [frame.payload for frame in frames]
             return [address(f"s{row}") for row in ask(self.row, timer_s)]

@@ -79,7 +79,7 @@ class LinkWatch:
         """In place of `choose`."""
         if address in self._detector.to_ping() and not self._ranger.is_probed(address):
             return self._pings.keep_appointment(address) + self._ranger.keep_appointment(now_s, -1, 0)
-        if self._keeps_vigil and address >= 0:
+        if self._keeps_vigil:
             return self._vigil.keep_appointment(now_s, address)
         peer = self._neighbours.peers.get(address)
         is_silent = peer is not None and self._neighbours.missed_s(peer) > OVERDUE * self._neighbours.absent_s

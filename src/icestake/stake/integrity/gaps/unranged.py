@@ -121,7 +121,8 @@ class UnrangedLinks:
         is_local = len(sound) >= max(FEWEST_SOUND, SOUND_SHARE * len(suspects))
         has_company = is_local and len(suspects) > 1
         telling = max(self._stirring_tries, COMPANY_TRIES)
-        is_telling = any(each.is_heard and each.tries >= telling and not each.is_raised for each in suspects)
+        undecided = (each for each in suspects if each.tries >= telling and not each.is_raised)
+        is_telling = any(each.tries_since_heard for each in undecided)  # or an outage may just have ended
         is_calling = has_company and sum(each.tries >= self._stirring_tries for each in suspects) > 1
         if (is_calling or is_telling) and self._warned_s < min(each.first_s for each in suspects):
             self._warned_s, self._checks, self.doubts_neighbours_links = now_s, 1, True
