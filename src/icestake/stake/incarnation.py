@@ -280,8 +280,8 @@ class Incarnation:
             load, neighbours = self.ledger.load, self.neighbours
             is_in_doubt = self.displacement.is_in_doubt or self._isolation.wants_ranges
             is_listener = neighbours.listens and not (self._framer.has_gps or load.is_hub)
-            is_busy = not self._is_calm or is_in_doubt or load.saving
-            self._timetable.review(is_busy, load.saving, is_listener)
+            needs_air = load.saving or self._budget.agenda.is_hauling
+            self._timetable.review(not self._is_calm or is_in_doubt or needs_air, needs_air, is_listener)
 
     def tags_near(self) -> set[int]:
         return self.anchors.frame.tags_beside(self.neighbours.peers)

@@ -40,6 +40,7 @@ PAYERS = {  # nothing is spent at the other priorities, whose demands only hold 
     Priority.PLACE: Service.MAP,
     Priority.BULK: Service.UPLINK,
 }
+LENT = -0.25, 0.25, 0.0  # of the refill, while the stake `is_hauling`
 _NOBODY = len(Service)
 
 
@@ -58,8 +59,9 @@ class Shares:
         """After a refill. `air_bytes` gives this stake's part of a load in that time, if frames collide."""
         self._sum_demands()
         for service, share in enumerate(SHARES):
+            refill = share.refill + LENT[service] * self._agenda.is_hauling
             most = max(share.bucket * self._depth, self._wanted[service])
-            self._credits[service] = min(self._credits[service] + share.refill * gain, most)
+            self._credits[service] = min(self._credits[service] + refill * gain, most)
             more = air_bytes(share.load) if air_bytes and share.load else self._depth
             self._air[service] = min(self._air[service] + more, self._depth)
 

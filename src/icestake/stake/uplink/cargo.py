@@ -107,6 +107,11 @@ class Carrier:
         return sum(map(len, self._held))
 
     @property
+    def is_behind(self) -> bool:
+        """Whether it holds more urgent parcels than a frame can take."""
+        return sum(len(parcel) for parcel, each in self._held.items() if each.is_urgent) > self.parcel_bytes
+
+    @property
     def due_s(self) -> float:
         """When it needs a wake, or infinity."""
         urgent_s = [each.due_s for each in self._held.values() if each.is_urgent and self._parents]

@@ -114,6 +114,7 @@ class Reporter:
                 sent += carrier.speak(parents, not calls.distance, beside)
             if is_turn and (carrier.load_bytes or self._voucher.is_awaiting or len(calls.parents) < 2):
                 sweeper.listen_after()
+        self._agenda.is_hauling = carrier.is_behind and calls.distance is not None
         sweeper.plan(calls.distance, len(calls.parents), neighbours.listens, neighbours.crowded)
         arrived = self._take_arrived() if self._is_gateway else ()
         return output._replace(payloads=[*output.payloads, *sent], parcels=arrived) if sent or arrived else output
