@@ -156,10 +156,6 @@ class Carrier:
     def holds(self, parcel: bytes) -> bool:
         return parcel in self._held
 
-    def is_unanswered(self, parents: Sequence[int]) -> bool:
-        """Whether each of these has been tried in vain, as over a link that carries one way."""
-        return all(self._parents.get(_name_of(each), _Parent()).unanswered >= PATIENCE for each in parents)
-
     def withdraw(self, parcel: bytes) -> None:
         self._held.pop(parcel, None)
 
@@ -264,6 +260,7 @@ class Carrier:
 
         A repeat goes to the same parent. New cargo goes to the emptiest, which spreads the load near a gateway.
         If all are full, it steps aside once, since the shortest ways from afar all end in a few stakes.
+        So does a parcel that no parent has answered, as over a link that carries one way.
         """
         due = [(parcel, each) for parcel, each in self._first.items() if each.due_s <= self._now_s]
         if not (due and self._parents):
@@ -273,6 +270,8 @@ class Carrier:
         failures = {name: each.unanswered // PATIENCE for name, each in self._parents.items()}
         is_full = {name: load_bytes >= FULL_BYTES for name, load_bytes in loads.items()}
         may_go_aside = not all(each.is_urgent or each.is_aside for _, each in due)
+        nearer = {name: failures[name] for name, each in self._parents.items() if not each.is_beside}
+        is_stuck = min(nearer.values(), default=0) > 1 and any(e.to in nearer and not e.is_aside for _, e in due)
         choices = [
             (
                 failures[name],
@@ -285,6 +284,7 @@ class Carrier:
             )
             for place, (name, parent) in enumerate(self._parents.items())
             if name in tried
+            or is_stuck
             or not parent.is_beside
             or (may_go_aside and loads[name] + ASIDE_BYTES <= min(self.load_bytes, FULL_BYTES))
         ]

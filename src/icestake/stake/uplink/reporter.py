@@ -108,10 +108,7 @@ class Reporter:
             sent = self._sweep(output) if (is_turn := sweeper.is_due) else []
             self._shipper.step(now_s, ledger, self._fill, self.charge, self._voucher.has_gone_ahead(now_s))
             if is_heard or is_turn:
-                parents = calls.parents
-                parents += calls.companions if carrier.is_unanswered(parents) else []
-                beside = [each for each in calls.companions if each not in parents]
-                sent += carrier.speak(parents, not calls.distance, beside)
+                sent += carrier.speak(calls.parents, not calls.distance, calls.companions)
             if is_turn and (carrier.load_bytes or self._voucher.is_awaiting or len(calls.parents) < 2):
                 sweeper.listen_after()
         self._agenda.is_hauling = carrier.is_behind and calls.distance is not None
