@@ -7,6 +7,7 @@ from icestake.office import reports
 from icestake.stake.gnss.speedometer import Speedometer
 from icestake.stake.model import model_of
 from icestake.stake.ports import DAY_S, DataSheet, Ellipse, Estimate, Fix, GpsSheet
+from icestake.stake.publish.headroom import Headroom
 from icestake.world.settings import REALISTIC
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
@@ -46,7 +47,8 @@ def test_regions_hold_in_a_storm_before_any_one_receiver_has_disproved_the_bound
     assert scores.covered.mean(axis=1).min() >= 0.9
 
 
-def test_a_receiver_that_drifts_and_is_left_out_raises_nobodys_bound(tmp_path):
+def test_a_receiver_that_drifts_and_is_left_out_raises_nobodys_bound(tmp_path, monkeypatch):
+    monkeypatch.setattr(Headroom, "widen", lambda _, estimate, *__: estimate)  # which adds to all young rows' growth
     plot = Plot(5, 4, lambda z: 0.5 + 0 * z, receivers=6)
     corner = plot.select([0])
     faults = [plot.fault("gps_error", 30 + 10 * step, 10, corner, offset_m=[0, step + 1.0]) for step in range(9)]

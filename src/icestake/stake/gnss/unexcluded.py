@@ -13,6 +13,7 @@ import numpy as np
 
 from icestake.stake.gnss.beacons import TIED, Beacons
 from icestake.stake.gnss.raim import FEW
+from icestake.stake.gnss.receiver import UNNOTICED_FIXES
 from icestake.stake.gnss.speedometer import lag_m
 from icestake.stake.gnss.station import Station
 from icestake.stake.gnss.witnesses import HELD_M2, Fellows
@@ -33,6 +34,7 @@ class Unexcluded:
         self._beacons, self._station, self._model = beacons, station, model
         self._untested_m, self._due_s = 0.0, -math.inf
         self._lag_m, self._lagged_s = 0.0, -math.inf  # as of this newest fix
+        self._fading_s = UNNOTICED_FIXES * max(model.sheet.gps.interval_s, model.round_s)
         self._is_tested = False  # by sharp baselines to all the anchors
         self._is_shown = False  # by the mesh, which then loosens the ties that misfit, and so hides most of it
 
@@ -42,7 +44,10 @@ class Unexcluded:
         if self._lagged_s != beacons.fixed_s:
             believed = [each.last for each in beacons.held.values() if each.last and not each.verdict.excluded]
             trailing = [each for each in believed if not beacons.raised_by(each)]
+            left_m = self._lag_m * math.exp(min(self._lagged_s - beacons.fixed_s, 0.0) / self._fading_s)
             self._lagged_s, self._lag_m = beacons.fixed_s, lag_m(self._model, trailing, beacons.first_s)
+            if len(trailing) < len(believed):  # tracks that have given up the bound must still catch up with the ice
+                self._lag_m = max(self._lag_m, left_m)
         return math.hypot(self._lag_m, self._shared_m, self._offset_m(now_s, fellows, is_thin))
 
     @property
