@@ -11,7 +11,8 @@ from pydantic import AwareDatetime, BaseModel, BeforeValidator, ConfigDict, Fiel
 from icestake.errors import UserError
 from icestake.field.gis.formats import replacing
 from icestake.field.ground import KINDS, Ground, Hazard
-from icestake.field.ruled_out import LASTS_S, read_stakes, reopened
+from icestake.field.ruled_out import LASTS_S, is_lately_read, read_stakes
+from icestake.field.shapes import polygons_of
 from icestake.field.survey import Survey
 from icestake.record.handhelds import shape_of
 from icestake.stake.hazard_map.grid import Chart
@@ -83,6 +84,17 @@ class RuledOut(_Part):
     def until_s(self) -> float:
         return max((read_s for _, _, read_s in self.stakes), default=-LASTS_S) + LASTS_S
 
+    def reopened(self, chart: Chart, t_s: float, m_per_s: float) -> tuple[list[Word], np.ndarray]:
+        """The hedged ground on which it still rules a gap out, and the cells that it has recent readings of."""
+        drift_m = m_per_s * abs(t_s - self.t_s)
+        is_read = is_lately_read(chart, t_s, np.array(self.stakes), drift_m)
+        if not (words := _words(chart, chart.hedged_until_s * is_read, t_s)):
+            return [], is_read
+        near = shapely.box(*shapely.total_bounds([word.area for word in words])).buffer(2 * drift_m + 1)
+        sound = self.area.intersection(near).buffer(-drift_m, join_style="mitre")
+        parts = ((word.until_s, polygons_of(word.area.intersection(sound)).tolist()) for word in words)
+        return [Word(until_s=until_s, area=shapely.MultiPolygon(area)) for until_s, area in parts if area], is_read
+
 
 class HandheldMap(_Part):
     """Times are since the start of the survey, and shapes are in its x and y."""
@@ -101,7 +113,7 @@ class HandheldMap(_Part):
     stamp: Stamp | None = None
     start: AwareDatetime | None = None  # of the survey
     ruled_out: RuledOut | None = None  # only in the office's file
-    withheld: _Shape | None = None  # clear but for its history, and not ruled out by that file
+    withheld: _Shape | None = None  # clear but for its history, and that file has no recent readings of it
     is_unproven: bool = False
     outlook: str = ""  # what a real handheld last said of its route
 
@@ -168,14 +180,10 @@ class HandheldMap(_Part):
             Avoided(kind="crevasse", name="opening links", area=shape_of(chart, chart.opening)),
             Avoided(kind="vanished", name="reported by its neighbours", area=shape_of(chart, chart.lost)),
         ]
-        until_s, is_withheld = chart.until_s, (chart.hedged_until_s > t_s) & (chart.until_s <= t_s)
-        if office := self.ruled_out:
-            drift_m = sheet.terrain.max_speed_m_per_day / DAY_S * abs(t_s - office.t_s)
-            is_open = is_withheld & reopened(chart, t_s, office.area, np.array(office.stakes), drift_m)
-            until_s, is_withheld = np.where(is_open, chart.hedged_until_s, until_s), is_withheld & ~is_open
-        until_s = _in_steps(until_s, t_s)
-        times_s = np.unique(until_s[until_s > t_s]).tolist()
-        clear = [Word(until_s=each_s, area=shape_of(chart, until_s == each_s)) for each_s in times_s]
+        clear, is_withheld = _words(chart, chart.until_s, t_s), chart.hedged_until_s > t_s
+        if self.ruled_out:
+            words, is_read = self.ruled_out.reopened(chart, t_s, sheet.terrain.max_speed_m_per_day / DAY_S)
+            clear, is_withheld = clear + words, is_withheld & ~is_read
         hazards = [each for each in (*heard, *self.hazards) if not each.area.is_empty]
         doubts = {"withheld": shape_of(chart, is_withheld) or None, "is_unproven": bool(chart.is_unproven)}
         return self.model_copy(update={"t_s": t_s, "at": at, "clear": clear, "hazards": hazards} | doubts).on_its_own()
@@ -189,12 +197,16 @@ class HandheldMap(_Part):
             scratch.write_text(self.model_dump_json(indent=1) + "\n", encoding="utf-8")
 
 
-def _in_steps(until_s: np.ndarray, t_s: float) -> np.ndarray:
-    """Those that are still to come are rounded down, from the first of them."""
+def _words(chart: Chart, until_s: np.ndarray, t_s: float) -> list[Word]:
+    """For the cells whose times are still to come, in steps from the first of those."""
     if not (is_live := until_s > t_s).any():
-        return until_s
+        return []
     first_s = until_s[is_live].min()
-    return np.where(is_live, first_s + (until_s - first_s) // _STEP_S * _STEP_S, 0.0)
+    steps = np.where(is_live, (until_s - first_s) // _STEP_S, -1)
+    return [
+        Word(until_s=first_s + step * _STEP_S, area=shape_of(chart, steps == step))
+        for step in np.unique(steps[is_live]).tolist()
+    ]
 
 
 def vouched_xy(chart: Chart) -> np.ndarray:
