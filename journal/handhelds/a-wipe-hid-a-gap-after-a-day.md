@@ -51,4 +51,4 @@ A fleet whose crew forgets the word needs that file from the first day.
 
 **Left.** If the office never got a reading from before the wipe, it cannot see the gap either, and its file reopens that ground. That is the limit of a gap before a link's first range.
 
-**Tests:** `test_a_gap_whose_district_was_wiped_in_the_surveys_first_hour_is_not_shown_as_clear`, `test_a_gap_that_opens_while_its_banks_have_lost_their_disks_is_not_shown_as_clear`, and `tests/stake/integrity/test_amnesia.py`.
+**Tests:** `test_a_new_handheld_shows_no_gap_whose_district_was_wiped`, `test_a_gap_that_opens_while_its_banks_have_lost_their_disks_is_not_shown_as_clear`, and `tests/stake/integrity/test_amnesia.py`.

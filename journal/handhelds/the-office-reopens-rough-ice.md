@@ -45,4 +45,4 @@ Without it, the handheld warns. Even with it, a file is up to four days old, so 
 
 **Cost.** A handheld without the file goes blank about three times as soon. On `frostmark`'s flow, a stake has a doubted link in 49% of cases by day 10, where 22% had. A scenario's handheld has no file, so late in a season it shows next to nothing, as it did before.
 
-**Tests:** `test_hedged_ground_is_shown_only_while_the_offices_readings_rule_a_gap_out`, `test_a_slow_gap_of_half_a_metre_is_not_ruled_out_but_still_ice_is` and `test_an_even_strain_of_any_size_rules_a_gap_out_unless_it_gains_room`.
+**Tests:** `test_hedged_ground_is_shown_only_while_the_offices_readings_rule_a_gap_out`, `test_a_slow_gap_of_70_cm_is_not_ruled_out_but_still_ice_is` and `test_an_even_strain_of_any_size_rules_a_gap_out_unless_it_gains_room`.

@@ -286,9 +286,7 @@ def test_a_handhelds_page_opens_on_its_ground_and_a_route_says_how_long_it_lasts
     assert shows(page, (1000, 1000)) and shows(page, (1400, 1300)) and page.run("view.scale") > 0.5
     for x, until in ((1150, "3 h 00 min"), (1350, "2 h 00 min")):
         route(page, (1050, 1250), (x, 1250))
-        assert f"until {until}" in page.text("info-facts") and "only of crevasses that open fast" in page.text(
-            "info-facts"
-        )
+        assert f"until {until}" in page.text("info-facts") and "a slow crevasse under 0.5 m" in page.text("info-facts")
         page.run("$('close').click(); $('zoom-fit').click()")
     assert not page.run("$('key-handheld').hidden")
 

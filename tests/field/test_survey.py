@@ -147,6 +147,6 @@ def test_slope_is_known_on_the_ground_that_a_handheld_hears_of(tmp_path):
     rows = [f"{X0 + x},{Y0 + y},2000" for x in range(-300, 4200, 100) for y in range(-300, 500, 100)]
     (tmp_path / "z.csv").write_text("\n".join(["x,y,z", *rows]))
     runs = Planted(tmp_path, settings={"crs": CRS, "ground": {"outline": "ice.gpkg", "elevation": "z.csv"}}).write()
-    chart = Chart(complex(X0 + 3000, Y0), 20.0, np.ones((2, 2)), *np.zeros((2, 2, 2), bool))
+    chart = Chart(complex(X0 + 3000, Y0), 20.0, np.ones((2, 2)), *np.zeros((2, 2, 2), bool), np.zeros((2, 2)))
     steep = [Survey(runs, also_xy=xy).terrain.steep(25.0) for xy in (None, vouched_xy(chart))]
     assert shapely.contains_xy(steep, X0 + 3020, Y0 + 20).tolist() == [True, False]

@@ -92,7 +92,7 @@ def test_rows_of_release_0_10_have_no_place(tmp_path):
     (tmp_path / handhelds.TABLE).mkdir()
     with parquet.writing(tmp_path / handhelds.TABLE / "old.parquet", schema) as writer:
         writer.write_table(pa.Table.from_pylist([row], schema))
-    assert handhelds.read_handhelds([tmp_path]) == {"team": [row | {"x": None, "y": None}]}
+    assert handhelds.read_handhelds([tmp_path]) == {"team": [row | {"x": None, "y": None, "hedged": None}]}
 
 
 @pytest.mark.parametrize(

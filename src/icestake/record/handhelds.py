@@ -28,9 +28,10 @@ SCHEMA = pa.schema(
         ("bytes", pa.int64()),  # that it sent since its last row
         ("x", pa.float64()),
         ("y", pa.float64()),
+        ("hedged", pa.binary()),  # clear but for its history, so that only the office's file could show it
     ]
 )
-_ADDED = {"x": None, "y": None}  # since release 0.10.0
+_ADDED = {"x": None, "y": None, "hedged": None}  # since release 0.10.0
 _FLUSH_ROUNDS = 10  # or a tenth of those so far, so that a long run makes few files
 _MOST_ROWS = 10_000
 
@@ -64,6 +65,7 @@ class HandheldLog:
         chart = handheld.chart()
         hazards = chart.lost | chart.opening
         masks = {"clear": (chart.until_s > t_s) & ~hazards, "hazards": hazards}
+        masks["hedged"] = (chart.hedged_until_s > t_s) & ~hazards
         shapes = {key: shape_of(chart, cells).wkb for key, cells in masks.items()}
         self._rows.append({"t_s": t_s, "handheld": name, **shapes, "bytes": sent_bytes, "x": xy[0], "y": xy[1]})
 

@@ -1,6 +1,5 @@
 """Real stakes on ice that parts along x = 187, and what a handheld shows of that line."""
 
-from functools import cache, partial
 from unittest.mock import patch
 
 import numpy as np
@@ -51,9 +50,15 @@ class Glacier:
         self.raised = [each for each in alarms if each["raised"]]
         self.standing = [each for each in {(a["stake"], a["about"]): a for a in alarms}.values() if each["raised"]]
 
-    def clear(self, first_h, last_h=np.inf):
+    def clear(self, first_h, last_h=np.inf, column="clear"):
         rows = [row for row in self._rows if first_h <= row["t_s"] / HOUR_S <= last_h]
-        return [shapely.from_wkb(row["clear"]) for row in rows]
+        return [shapely.from_wkb(row[column]) for row in rows]
+
+    def assert_withheld_from(self, hour):
+        """The handheld hears of a hectare of wiped stakes' ground, and the office's file would not reopen the gap."""
+        assert not any(clear.intersection(LINE).length for clear in self.clear(hour))
+        assert self.clear(hour, column="hedged")[-1].area > 10_000
+        assert not Survey([self.run]).at().ground().clear.intersection(LINE).length
 
     def assert_barred_from(self, hour):
         """And not by closing all the ground."""
@@ -169,31 +174,13 @@ RESTARTS = {
     "with their disks": [crash(72, "keep", {"all": True})],
     "each side in turn without": [crash(60, "empty", EAST), crash(72, "empty", WEST)],
 }
-SLOW_TO_RETURN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only 0.7 ha is back a day later")
-
-
-@pytest.fixture(scope="module")
-def restarted(tmp_path_factory):
-    surge = {"kind": "surge", "start_s": 6 * HOUR_S, "duration_s": 24 * HOUR_S, "factor": 3, "select": EAST}
-    folder = partial(tmp_path_factory.mktemp, "restarted")
-
-    @cache
-    def glacier(how):
-        with patch.object(Amnesia, "forgotten_s", return_value=-np.inf):  # as with the office's file
-            return Glacier(folder(), 96, [surge, *RESTARTS[how]], speed=1, round_s=600)
-
-    return glacier
 
 
 @pytest.mark.parametrize("how", RESTARTS)
-def test_a_crevasse_that_has_stopped_opening_stays_barred_after_restarts(restarted, how):
-    shown = restarted(how).clear(48)
-    assert not any(clear.intersection(LINE).length for clear in shown) and shown[-1].area
-
-
-@pytest.mark.parametrize("how", [pytest.param("with their disks", marks=SLOW_TO_RETURN), "each side in turn without"])
-def test_a_hectare_is_clear_beside_such_a_crevasse_a_day_after_the_restarts(restarted, how):
-    assert restarted(how).clear(48)[-1].area > 10_000
+@pytest.mark.usefixtures("vouching_after_wipes")
+def test_a_crevasse_that_has_stopped_opening_stays_barred_after_restarts(tmp_path, how):
+    surge = {"kind": "surge", "start_s": 6 * HOUR_S, "duration_s": 24 * HOUR_S, "factor": 3, "select": EAST}
+    Glacier(tmp_path, 96, [surge, *RESTARTS[how]], speed=1, round_s=600).assert_barred_from(48)
 
 
 @pytest.mark.usefixtures("vouching_after_wipes")
@@ -241,9 +228,9 @@ def test_a_handheld_that_is_switched_on_after_both_banks_were_wiped_bars_the_gap
 
 
 def test_a_gap_stays_barred_for_new_handhelds_if_both_banks_and_all_their_neighbours_were_wiped(tmp_path):
-    """Only stakes over two ranges east of it keep their disks. New disks are marked for a day."""
+    """Only stakes over two ranges east of it keep their disks."""
     faults = [move([3, 0], hour=8), crash(20, "empty", {"box": [-99, -99, 400, 999]})]
-    Glacier(tmp_path, 54, faults, on_h=51, columns=12, round_s=300).assert_barred_from(51)
+    Glacier(tmp_path, 54, faults, on_h=51, columns=12, round_s=300).assert_withheld_from(51)
 
 
 @pytest.fixture(scope="module")

@@ -4,47 +4,22 @@ import pytest
 import shapely
 from shapely.affinity import translate
 
-from icestake.field.survey import Survey
-from tests.open_bugs.marks import expect_failure
 from tests.stake.hazard_map.test_cracks import BANKS, HOUR_S, LINE, Glacier, crash, move
-
-
-def wiped_district(folder, gap_h, wipe_h, on_h, hours, round_s=60):
-    """What a new handheld shows. Only stakes over two ranges east of the gap keep their disks."""
-    near, far = {"box": [-99, -99, 400, 999]}, {"box": [400, -99, 999, 999]}
-    faults = [move([3, 0], hour=gap_h), crash(wipe_h, "empty", near), crash(wipe_h, "keep", far)]
-    glacier = Glacier(folder, hours, faults, on_h=on_h, columns=12, round_s=round_s)
-    assert not Survey([glacier.run]).at().ground().clear.intersection(LINE).length
-    return glacier.clear(on_h)
-
-
-@pytest.mark.usefixtures("vouching_after_wipes")
-def test_a_new_handheld_is_told_of_a_wiped_districts_gap_before_it_is_shown_that_ground(tmp_path, request):
-    shown = wiped_district(tmp_path, 1, 2, 3, 4.2)
-    assert shown[-1].area and not shown[-1].intersection(LINE).length
-    expect_failure(request, "wiped stakes vouch a few rounds before the bar that they inherit is drawn")
-    assert not any(clear.intersection(LINE).length for clear in shown)
-
-
-def test_a_gap_whose_district_was_wiped_in_the_surveys_first_hour_is_not_shown_as_clear(tmp_path):
-    shown = wiped_district(tmp_path, 0.55, 0.75, 3, 4.2)
-    assert shown[-1].area and not any(clear.intersection(LINE).length for clear in shown)
 
 
 @pytest.mark.parametrize(
     ("gap_h", "wipe_h", "on_h", "hours", "round_s"),
-    [(1, 2, 3, 4.2, 60), (5, 10, 34, 40, 300)],
-    ids=["that day", "a day later"],
+    [(0.55, 0.75, 3, 4.2, 60), (1, 2, 3, 4.2, 60), (5, 10, 34, 40, 300)],
+    ids=["in the first hour", "that day", "a day later"],
 )
-def test_a_new_handheld_bars_a_gap_whose_district_was_wiped_while_all_other_stakes_restarted(
-    tmp_path, gap_h, wipe_h, on_h, hours, round_s
-):
-    shown = wiped_district(tmp_path, gap_h, wipe_h, on_h, hours, round_s)
-    assert shown[-1].area and not any(clear.intersection(LINE).length for clear in shown)
+def test_a_new_handheld_shows_no_gap_whose_district_was_wiped(tmp_path, gap_h, wipe_h, on_h, hours, round_s):
+    """Only stakes over two ranges east of the gap keep their disks, and they restart too."""
+    near, far = {"box": [-99, -99, 400, 999]}, {"box": [400, -99, 999, 999]}
+    faults = [move([3, 0], hour=gap_h), crash(wipe_h, "empty", near), crash(wipe_h, "keep", far)]
+    Glacier(tmp_path, hours, faults, on_h=on_h, columns=12, round_s=round_s).assert_withheld_from(on_h)
 
 
-@pytest.mark.usefixtures("vouching_after_wipes")
-def test_a_bar_that_stakes_without_places_drew_outlives_their_disks(tmp_path):
+def test_a_gap_that_stakes_without_places_found_is_not_shown_once_they_are_wiped(tmp_path):
     """No receiver has a fix until the wipe."""
     faults = [
         {"kind": "gps_outage", "start_s": 0, "duration_s": 2.5 * HOUR_S, "select": {"all": True}},
@@ -52,9 +27,8 @@ def test_a_bar_that_stakes_without_places_drew_outlives_their_disks(tmp_path):
         crash(2.5, "empty", {"all": True}),
     ]
     glacier = Glacier(tmp_path, 5, faults)
-    assert any(each["t_s"] < 2 * HOUR_S for each in glacier.raised) and glacier.clear(4)[-1].area
-    assert not any(clear.intersection(LINE).length for clear in glacier.clear(2))
-    assert not Survey([glacier.run]).at().ground().clear.intersection(LINE).length
+    assert any(each["t_s"] < 2 * HOUR_S for each in glacier.raised)
+    glacier.assert_withheld_from(2)
 
 
 def test_a_restart_of_all_does_not_spread_a_dead_stakes_bar(tmp_path):

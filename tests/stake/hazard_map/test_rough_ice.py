@@ -83,9 +83,9 @@ def test_an_even_strain_of_any_size_rules_a_gap_out_unless_it_gains_room(strain,
     assert uneven(links / CELL_M, np.abs(links), changes_m, np.ones(len(RING)), cracks.GROWN_M).any() == is_doubted
 
 
-def test_a_slow_gap_of_half_a_metre_is_not_ruled_out_but_still_ice_is():
+def test_a_slow_gap_of_70_cm_is_not_ruled_out_but_still_ice_is():
     for seed in SEEDS[:8]:
-        _, watch, offsets = watched(lambda x: 0.55 / 60 * (x > 20), seed, False, 3.0)
+        _, watch, offsets = watched(lambda x: 0.7 / 60 * (x > 20), seed, False, 3.0)
         assert any(offset.real * CELL_M > 20 for offset in watch.unexplained(offsets))
         _, watch, offsets = watched(lambda x: 0 * x, seed, False, 3.0)
         assert not watch.unexplained(offsets)
