@@ -49,7 +49,6 @@ class _Failure:
     ripe_s: float = math.inf  # when it had failed often enough to be judged
     is_raised: bool = False
     has_stirred: bool = False
-    retried_to: int = 0  # tries, since another cut has ended
     is_ousted: bool = False  # another stake took its place as a peer while it was heard, which says nothing of the link
     is_singled_out: bool = False  # another link has answered since this one became suspect
 
@@ -93,6 +92,9 @@ class UnrangedLinks:
             if each.peer.awaited_s > each.noted_s + THIN_LULL_SHARE * self._neighbours.absent_s:
                 each.excused = each.tries
             each.noted_s = each.peer.heard_s
+        raised = [each.peer for each in self._failures.values() if each.is_raised]
+        if any(peer in answered for peer in raised):  # whatever stopped them all may be over
+            self.to_probe += [peer for peer in raised if peer not in asked]
         for place, peer in enumerate(asked):
             if peer in answered:
                 if peer not in asked[:place]:
@@ -140,12 +142,11 @@ class UnrangedLinks:
             is_untried = each.is_heard and each.tries_since_heard < SUSPECT_TRIES
             if (each.tries < most or is_untried) and not each.is_raised:
                 self.to_probe.append(each.peer)
-        self.to_probe += [each.peer for each in self._failures.values() if each.tries < each.retried_to]
         if self._has_appointments:
             return
         lately_s = now_s - BURST_ROUNDS * self._model.round_s
         retried = (each for each in self._failures.values() if each.is_raised and each.peer.asked_s > lately_s)
-        self.to_probe += [each.peer for each in retried if each.tries % BURST_TRIES and each.tries >= each.retried_to]
+        self.to_probe += [each.peer for each in retried if each.tries % BURST_TRIES]
 
     @property
     def _is_jammed(self) -> bool:
@@ -211,9 +212,6 @@ class UnrangedLinks:
     def _end(self, address: int) -> None:
         if self._failures.pop(address).is_raised:
             self._alarms.set(address, "cut", False)
-            tries = 1 if self._is_jammed else 2 * BURST_TRIES
-            for each in self._failures.values():  # whatever stopped them all may be over
-                each.retried_to = (each.tries + tries) * each.is_raised
 
     def _answers_meanwhile(self, suspects: list[_Failure]) -> list[_Answer]:
         """A straight gap leaves about half the links, and a storm none."""
