@@ -36,7 +36,7 @@ CHECKPOINT_S = 300.0  # of wall time, which is the most work that a kill can cos
 _ORPHANS_S = 30.0
 _MIN_STAKES_PER_WORKER = 100
 _OWN_WORK_NEIGHBOURS = 80  # a wake costs about as much as this many neighbours add to it
-_LEASE_M = 2800.0  # a handheld's lease carries about 40 hops. Too short a radius costs more than too long a one
+_BOOKED_M = 600.0  # round a handheld that stands. A team that drives keeps its stakes awake only for minutes
 _STAKE_BYTES, _WORKER_BYTES = 60 << 10, 40 * MIB
 _YOUNG_OBJECTS = 100_000
 
@@ -165,7 +165,7 @@ def share_out(scenario: Scenario, workers: int) -> np.ndarray:
     owners = np.zeros(len(scenario.stakes), np.int64)
     is_near = np.zeros(len(owners), bool)
     for handheld in scenario.handhelds:
-        is_near |= np.hypot(*(scenario.ice.xy - (handheld.x, handheld.y)).T) < _LEASE_M
+        is_near |= np.hypot(*(scenario.ice.xy - (handheld.x, handheld.y)).T) < _BOOKED_M
     kinds = slots(stake_keys(scenario.seed, scenario.addresses)) + SLOTS * is_near
     work = _OWN_WORK_NEIGHBOURS + neighbour_counts(scenario)
     for kind in np.unique(kinds):

@@ -25,6 +25,7 @@ from icestake.stake.hazard_map.word import (
 from icestake.stake.model import Model
 
 DITHER_ROUNDS = 0.1
+CENTRE_ROUNDS = 0.25  # after a sweep's end, until which the stakes round a disc's centre spread their long words
 APART_ROUNDS = 1 / 6  # by which two stakes' times may differ. A word that is any older belongs to an earlier sweep
 SHOWN_SWEEPS = 8  # a bar is news, and is passed on, where clear cells have passed so lately
 FIRST_WORDS = 2  # name its vanished neighbours, whatever the sweep
@@ -52,14 +53,17 @@ class Duty:
         self._distance, self._carried = area.locate_one(place)[0], word.bits_of(area.carried_by(place))
         self._near = np.flatnonzero(np.abs(area.cells - place) <= _NEAR_CELLS)
         self._index = dict(zip(area.cells[self._near].tolist(), self._near.tolist(), strict=True))
-        self._worth = 1 / (4 * RANGE_CELLS + np.abs(area.distances - self._distance))
+        self._worth = (RANGE_CELLS + np.abs(area.distances - self._distance)) ** -1.5  # near cells live least long
 
     def plan(self, after_s: float, lot: float) -> None:
         """Its next turn, in a sweep that it has not yet spoken in."""
         number = self._sweep.turn(self._distance, after_s - self._phase_s)[0]
         self._number = number + (number == self._number)
         turn_s = self._sweep.turn_s(self._distance, self._number) + self._phase_s
-        self.at_s = turn_s + lot * DITHER_ROUNDS * self._round_s
+        dither_s = DITHER_ROUNDS * self._round_s
+        if self.area.is_disc and self._distance < RANGE_CELLS:
+            dither_s = self._sweep.lead_s(self._distance) + CENTRE_ROUNDS * self._round_s
+        self.at_s = turn_s + lot * dither_s
 
     def hear(self, sent_s: float, heard: Word) -> None:
         end_s = sent_s + (heard.due / DUE_PARTS + APART_ROUNDS) * self._round_s
@@ -83,10 +87,6 @@ class Duty:
         for centre, radius in discs:
             bits |= _bits(self._near[nearest(cells - centre) <= radius])
         return bits
-
-    @property
-    def is_odd(self) -> bool:
-        return self._number % 2 == 1
 
     def due(self, now_s: float) -> int:
         return min(max(math.floor((self._end_s - now_s) / self._round_s * DUE_PARTS), -(2**13)), 2**13 - 1)

@@ -19,7 +19,7 @@ from icestake.stake.radio.demands import PUNCTUAL_S, Agenda, Meeting, Priority
 from icestake.stake.radio.neighbours import Neighbours
 
 MOST_BYTES = 128  # of a word's frame, since a longer one would often collide
-SAVED_WORDS = 4  # its share is held back for so many
+SAVED_WORDS, SAVING_SWEEPS = 4, 12  # its share is held back for so many, from so long before its duty
 KEPT_WORDS = 0.5, 2.0  # in a corridor, and in a disc, which lasts: it shortens its words so as to keep so many in hand
 SHORT_BYTES = 8  # less than a usual word
 EARLY_ROUNDS = 3  # by which a handheld's clock may lead
@@ -79,9 +79,10 @@ class Sweeper:
                 duty.plan(agenda.mesh_s + NOTICE_ROUNDS * round_s, self._dice.roll())
             next_s = min(next_s, duty.at_s)
         self._words *= bool(self.duties)
+        saving_s = SAVING_SWEEPS * self.period_s
         listen = (Window(agenda.mesh_s, 3 * self.period_s),) * bool(self.duties)
         agenda.meet("booking", Meeting(next_s, listen) if next_s < math.inf else None)
-        agenda.post_bytes(Priority.WORD, SAVED_WORDS * self._usual_bytes * bool(self.duties))
+        agenda.post_bytes(Priority.WORD, SAVED_WORDS * self._usual_bytes * (next_s < agenda.mesh_s + saving_s))
         return is_sent
 
     def _is_in_scope(self, booking: Booking) -> bool:
@@ -131,11 +132,8 @@ class Sweeper:
         return self._sender.send(frames.SWEPT, body.pack(), Priority.WORD, duty.area.name)
 
     def _room(self, duty: Duty) -> int:
-        """For a body. A sweep needs all its stakes, so those that are short of bytes must leave out the same words.
-
-        They go first in odd sweeps, and a corridor's go last.
-        """
+        """For a body. A sweep needs all its stakes, so all serve their bookings in one order, corridors first."""
         order = sorted(self.duties.values(), key=lambda each: (each.area.is_disc, each.area.name))
-        spare = self._sender.spare(Priority.WORD) - (order.index(duty) + duty.is_odd / 2) * self._usual_bytes
+        spare = self._sender.spare(Priority.WORD) - order.index(duty) * self._usual_bytes
         wanted = spare - KEPT_WORDS[duty.area.is_disc] * self._usual_bytes
         return self._sender.room(Priority.WORD, min(spare, max(wanted, self._usual_bytes - SHORT_BYTES), MOST_BYTES))

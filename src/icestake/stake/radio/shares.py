@@ -14,7 +14,7 @@ from icestake.stake.radio.demands import Agenda, Priority
 
 
 class Service(IntEnum):
-    """In the order in which their reserves are filled."""
+    """Their reserves are filled in this order, but the map's comes straight after that of the uplink's alarms."""
 
     SURVEY = 0  # localization and readings
     UPLINK = 1  # to and from the gateways
@@ -84,14 +84,15 @@ class Shares:
         """What the other services leave, and what is reserved for this one."""
         self._sum_demands()
         payer, above = PAYERS[priority], self._above[priority]
-        unreserved, free, own = level, level - above[_NOBODY], 0.0
-        for service, credit in enumerate(self._credits):
-            unreserved -= (reserved := min(credit, self._wanted[service], unreserved))
-            if service == payer:
-                own = reserved
-            else:
-                free -= max(reserved, above[service])
-        return free, own
+        credits, wanted = self._credits, self._wanted
+        survey = min(credits[Service.SURVEY], wanted[Service.SURVEY], level)
+        uplink = min(credits[Service.UPLINK], wanted[Service.UPLINK], level - survey)
+        alarms = min(uplink, self._above[Priority.ALERT][Service.UPLINK])
+        words = min(credits[Service.MAP], wanted[Service.MAP], level - survey - alarms)
+        reserves, free = (survey, min(uplink, level - survey - words), words), level - above[_NOBODY]
+        for service, reserved in enumerate(reserves):
+            free -= max(reserved, above[service]) if service != payer else 0.0
+        return free, reserves[payer]
 
     def _sum_demands(self) -> None:
         """While readings are at risk, nothing below them is reserved."""
