@@ -67,7 +67,7 @@ def test_no_ground_is_clear_where_a_stake_that_cannot_vouch_may_stand(tmp_path):
     for number in range(55, 72):
         assert not bench.on("west", number) & reaches_m.keys()
         assert not bench.shown("west", number).dwithin(shapely.Point(place(12, 5)), 12)
-    assert bench.on("west", 71) >= inland([3, 4, 5])
+    assert bench.on("west", 70) | bench.on("west", 71) >= inland([3, 4, 5])
 
 
 def test_a_stake_whose_region_jumps_is_off_the_map_a_kilometre_away_in_five_rounds(tmp_path):
@@ -109,7 +109,7 @@ def test_a_restarted_patch_is_off_the_map_though_none_of_it_knows_where_it_stand
     bench = Bench(tmp_path, COLUMNS, ROWS, 80, handhelds, lost_after_a_restart, fault=[crash])
     assert shows(bench, "west", 65, range(10, 24))
     assert not bench.on("inside", 69) & inland(range(14, COLUMNS))
-    assert max(columns_on(bench, "west", range(75, 80))) < 10 and bench.on("west", 79) >= inland(range(2, 6))
+    assert max(columns_on(bench, "west", range(75, 80))) < 10 and shows(bench, "west", 79, range(2, 7))
     assert_safe(bench)
 
 

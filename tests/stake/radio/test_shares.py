@@ -15,9 +15,9 @@ START_S, ROUNDS = 7200.0, 240
 
 
 def spend_all(budget: Budget, rng: random.Random) -> dict[Service, int]:
-    """The map and the uplink take all that they can at their highest priorities, in either order."""
+    """The map and the uplink take all that they can for their words, in either order."""
     spent = {}
-    for priority in rng.sample([Priority.ALERT, Priority.ALARM], 2):
+    for priority in rng.sample([Priority.WORD, Priority.ALARM], 2):
         budget.spend(count := budget.limit(priority), priority)
         spent[PAYERS[priority]] = count
     return spent
@@ -26,7 +26,7 @@ def spend_all(budget: Budget, rng: random.Random) -> dict[Service, int]:
 def contest(radio: RadioSheet, heard: int, message_bytes: int, is_busy: bool, seed: int) -> dict[Service, float]:
     """The bytes a round of each service. The survey speaks at wakes, and the others between them as well."""
     budget, rng, totals = Budget(radio, 60.0, START_S), random.Random(seed), dict.fromkeys(Service, 0.0)
-    for priority, share in (Priority.ALERT, 0.4), (Priority.ALARM, 0.25), (Priority.SETTLING, 0.3 * is_busy):
+    for priority, share in (Priority.WORD, 0.4), (Priority.ALARM, 0.25), (Priority.SETTLING, 0.3 * is_busy):
         budget.agenda.post_bytes(priority, int(share * budget.depth))
     for step in range(1, 8 * ROUNDS + 1):
         if is_wake := step % 8 == 0:

@@ -41,6 +41,7 @@ PAYERS = {  # nothing is spent at the other priorities, whose demands only hold 
     Priority.BULK: Service.UPLINK,
 }
 LENT = -0.25, 0.25, 0.0  # of the refill, while the stake `is_hauling`
+YIELDED = 0.0, 0.11, 0.0  # and while it is booked, so that even alarms leave the map so much
 _NOBODY = len(Service)
 
 
@@ -60,6 +61,7 @@ class Shares:
         self._sum_demands()
         for service, share in enumerate(SHARES):
             refill = share.refill + LENT[service] * self._agenda.is_hauling
+            refill -= YIELDED[service] * bool(self._agenda.sizes[Priority.WORD])
             most = max(share.bucket * self._depth, self._wanted[service])
             self._credits[service] = min(self._credits[service] + refill * gain, most)
             more = air_bytes(share.load) if air_bytes and share.load else self._depth
