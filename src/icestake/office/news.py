@@ -9,7 +9,7 @@ from icestake.office.sweeps import Bits
 from icestake.record.reader import Record
 from icestake.record.run import Run
 from icestake.stake.ports import DAY_S
-from icestake.stake.uplink.periods import KEPT_S, lease_s
+from icestake.stake.uplink.periods import ALARMED_S, KEPT_S, lease_s
 from icestake.storage.reading_ids import is_measured
 
 _REPORT_S = 3600.0  # between the estimates of a stake's history, and of earlier releases' gateways
@@ -50,7 +50,8 @@ class News:
         bits, whole = Bits.of(self._lately(t_s)), rows[self._is_complete[rows]]
         stake = _looked_up(bits.number, self._run.scenario.stakes.numbers, np.arange(len(self._run.scenario.stakes)))
         is_told = bits.is_alarmed & (stake >= 0)
-        needed_s = self._latest(stake[is_told], bits.since_s[is_told])
+        raised_s = np.maximum(bits.since_s, bits.t_s - ALARMED_S - self._lease_s)  # at the earliest
+        needed_s = self._latest(stake[is_told], raised_s[is_told])
         return needed_s > self._latest(self._stake[whole], self._t_s[whole])
 
     def _newest(self, rows: np.ndarray) -> np.ndarray:

@@ -6,6 +6,7 @@ from icestake.stake.sweep.timing import Sweep
 CALL_SWEEPS = 3  # from one call to the next
 STANDING_S = DAY_S  # a stake repeats its standing so often ...
 KEPT_S = 2 * STANDING_S  # ... and the office uses one for so long
+ALARMED_S = 3600.0  # a label tells of an alarm for so long, unless the office has had it
 ROW_S = 1800.0  # the office keeps one estimate of each stake for each such span
 _LEASE_SWEEPS = 2.25  # one may be missed, and an import may be a quarter of a period late
 

@@ -26,6 +26,7 @@ from icestake.stake.uplink.voucher import Voucher
 from icestake.stake.uplink.words import Label, Swept
 
 UPLINK_S, UPLINK_ROUNDS = 3600.0, 60  # a gateway that has had no receipt for the longer gives way to others
+HARMLESS = {"lost", "spares"}  # they bar none of the ground of the stake that raises them. A lost one sets no bit
 GAP_ROUNDS = 3, 12, 30  # after news of a gap, the readings that measure it are sent at these times
 
 
@@ -127,10 +128,11 @@ class Reporter:
     def _note_alarms(self, output: Output) -> None:
         raised = [each for each in output.alarms if each.raised]
         self._account.take(self._now_s, output.alarms)
-        self._voucher.note_news(self._now_s, bool(raised), bool(raised))
-        if any(each.kind != "cut" for each in raised):  # a storm's rim raises hundreds, and silence closes that ground
+        barring = {each.kind for each in raised} - HARMLESS
+        self._voucher.note_news(self._now_s, bool(barring), bool(raised))
+        if barring - {"cut"}:  # a storm's rim raises hundreds, and silence closes that ground
             self._flare(output.estimate)
-        if any(each.kind == "opening" for each in raised):
+        if "opening" in barring:
             self._note_gap()
 
     def _repeat_readings(self) -> None:

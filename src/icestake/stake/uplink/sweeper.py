@@ -10,6 +10,7 @@ from icestake.stake.model import Model
 from icestake.stake.ports import NOTICE_ROUNDS, Frame, Window
 from icestake.stake.radio.budget import Budget
 from icestake.stake.radio.demands import Meeting, Priority
+from icestake.stake.schedule.windows import COMMON_SHARE
 from icestake.stake.uplink import words
 from icestake.stake.uplink.periods import sweep_of
 from icestake.stake.uplink.words import Label, Word
@@ -17,7 +18,7 @@ from icestake.stake.uplink.words import Label, Word
 MEETING = "sweep"
 FEW_PARENTS, SHORT_BYTES = 3, 100  # with fewer, it speaks early in its hop's time, and sends a short word twice
 CROWD_S = 150.0  # over which a crowd's listeners spread their bits, ahead of their backbone
-MOST_HEARD, LEAST_BYTES = 512, 24
+MOST_HEARD, LEAST_BYTES, DRAWS = 512, 24, 4
 SAVING = 3  # it saves up for its word in the middle third of a period
 GROWTH = 1.5  # it keeps bytes for a word so much longer than the last
 
@@ -30,7 +31,7 @@ class Sweeper:
         radio, self._sweep = model.sheet.radio, sweep_of(model.round_s)
         self._own, self._budget, self._seed, self._meet = number, budget, seed, meet
         self._dice = Dice(struct.pack("<II", number, seed))
-        self._overhead_bytes = radio.frame_overhead_bytes
+        self._overhead_bytes, self._round_s = radio.frame_overhead_bytes, model.round_s
         self._most_bytes = max(min(radio.max_frame_bytes, int(budget.depth) // 3) - self._overhead_bytes, LEAST_BYTES)
         self._trip_s = NOTICE_ROUNDS * model.round_s + radio.delay_s + radio.jitter_s
         self._heard: set[tuple[int, bytes]] = set()  # a sweep's number, and a word's body
@@ -78,7 +79,7 @@ class Sweeper:
         told = self.gather(own), self._own, distance, words.seed_of(self._seed, self._number)
         frames = words.frames(*told, self._most_bytes)
         size_bytes = sum(overhead_bytes + len(each) for each in frames)
-        copies = 1 + (self._is_thin and size_bytes <= SHORT_BYTES)
+        copies = 1 + (self._is_thin and size_bytes <= SHORT_BYTES * (1 + (distance == 1)))
         self._size_bytes = max(copies * size_bytes, (self._size_bytes + size_bytes) // 2)
         budget.agenda.post_bytes(Priority.ALARM, copies * size_bytes)  # a share reserves only what is demanded
         if (paid_bytes := budget.limit(Priority.ALARM)) < size_bytes:
@@ -112,12 +113,15 @@ class Sweeper:
 
     def _draw_turn(self, distance: int, is_crowded: bool) -> None:
         """A stake with many parents speaks late, and so carries the bits of those beside it that have few."""
-        sweep, lot = self._sweep, self._dice.roll()
+        sweep, agenda = self._sweep, self._budget.agenda
         span_s = sweep.lead_s(distance) - sweep.lead_s(distance - 1) if distance else 0.0
         free_s = max(span_s - self._trip_s, span_s / 2)
-        late_s = -lot * CROWD_S - self._trip_s if self._is_listener else lot * free_s
-        late_s += 0.0 if self._is_thin or is_crowded else 0.7 * (span_s - free_s)
-        self._number, start_s = sweep.turn(distance, self._budget.agenda.mesh_s - late_s)
+        for _ in range(DRAWS if agenda.ticks else 1):  # for an instant outside the common window, where frames collide
+            late_s = -CROWD_S * self._dice.roll() - self._trip_s if self._is_listener else free_s * self._dice.roll()
+            late_s += 0.0 if self._is_thin or is_crowded else 0.7 * (span_s - free_s)
+            self._number, start_s = sweep.turn(distance, agenda.mesh_s - late_s)
+            if (start_s + late_s + 1) % self._round_s > COMMON_SHARE * self._round_s + 2:
+                break
         if self._number == self._spoken:
             self._number, start_s = self._number + 1, start_s + sweep.period_s
         self._turn_s = start_s + late_s

@@ -19,7 +19,6 @@ MARGIN_M, WIDE_MARGIN = 2.5, 2.0  # a circle is so much wider than the region; o
 LEAST_MARGIN_M = 0.3  # with less left, a new standing is sent, so that it arrives in time ...
 GOOD_MARGIN_M = 1.0  # ... if that would have this much
 WAIT_ROUNDS = 60  # for such a region, after which any will do
-ALARMED_S = 3600.0
 MOST_TOLD = 32
 
 
@@ -92,7 +91,7 @@ class Voucher:
 
         Its time is after each standing that does not hold, and no later than a good one that is sent or due.
         """
-        is_alarmed = now_s < self._alarmed_s + max(ALARMED_S, 3 * self._period_s) and self._safe_s < self._alarmed_s - 1
+        is_alarmed = self._safe_s + 1 < self._alarmed_s > now_s - max(periods.ALARMED_S, 2 * self._period_s)
         is_fresh = estimate.age_s <= self._fresh_s
         if not is_alarmed and (not is_fresh or self._sent_s < 0):
             return None
