@@ -17,6 +17,10 @@ class Account:
         self._alarms: dict[Alarm, float] = {}  # when each was last raised, and cleared since
         self.readings: dict[Reading, None] = {}  # that show a link leaving its trend
 
+    @property
+    def has_opening(self) -> bool:
+        return any(each.kind == "opening" for each in self._alarms)
+
     def load(self, disk: Disk, now_s: float) -> None:
         """The office may never have had an earlier life's alarms, which its end has cleared."""
         with suppress(IndexError):

@@ -127,6 +127,8 @@ class Reporter:
 
     def _note_alarms(self, output: Output) -> None:
         raised = [each for each in output.alarms if each.raised]
+        if any(each.kind == "opening" for each in raised) and not self._account.has_opening:
+            self._voucher.hasten()
         self._account.take(self._now_s, output.alarms)
         barring = {each.kind for each in raised} - HARMLESS
         self._voucher.note_news(self._now_s, bool(barring), bool(raised))

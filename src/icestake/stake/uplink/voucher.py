@@ -36,6 +36,7 @@ class Voucher:
         self._told: list[Standing] = []  # that have all its news, the oldest first
         self._void_s = -math.inf if boot_s is None else boot_s  # those until then may lack some
         self._sent_s = self._safe_s = -math.inf  # of the newest that was sent, and that has its receipts
+        self._next_s = 0.0  # before which it sends no other
         self._parcels: list[bytes] = []  # of the newest, until their receipts come
         self._alarmed_s = -math.inf  # when it last raised an alarm
         self._unheld_s = math.inf  # since when no circle has held its region
@@ -58,6 +59,10 @@ class Voucher:
         if is_alarm:
             self._alarmed_s = now_s
 
+    def hasten(self) -> None:
+        """For the first alarm of a gap, which should not wait a period behind the readings that foretold it."""
+        self._next_s = min(self._next_s, self._sent_s + 1)
+
     def repeat(self) -> None:
         """The way to the gateway has been out, so a standing without a receipt may be lost."""
         self._has_news |= bool(self._parcels)
@@ -69,7 +74,7 @@ class Voucher:
             self._parcels, self._safe_s = [], self._sent_s
             if self._told:
                 self._account.drop_told(self._told[-1].items)
-        if now_s < max(self._sent_s + self._period_s, self._void_s + 1, 0) or not self._is_due(now_s, estimate):
+        if now_s < max(self._next_s, self._void_s + 1) or not self._is_due(now_s, estimate):
             return False
         is_repeat = now_s >= self._sent_s + self._daily_s > -math.inf
         is_news = self._has_bar or self._safe_s <= max(self._void_s, self._outgrown_s(now_s, estimate)) > -math.inf
@@ -80,6 +85,7 @@ class Voucher:
         for parcel in self._parcels:
             self._shipper.send(parcel, is_news or not is_repeat, is_news)
         self._sent_s, self._has_bar, self._has_news, self._unheld_s = standing.t_s, False, False, math.inf
+        self._next_s = standing.t_s + self._period_s
         self._daily_s = periods.STANDING_S if is_repeat else self._daily_s
         self._told = [each for each in self._told if now_s - each.t_s < 1.5 * periods.KEPT_S] + [standing]
         if len(self._told) > MOST_TOLD:
@@ -98,7 +104,7 @@ class Voucher:
         after_s = max(self._void_s, self._outgrown_s(now_s, estimate, ahead_s) if is_fresh else self._sent_s)
         good_s = next((each.t_s for each in self._told if each.t_s > after_s), None)
         if good_s is None:
-            next_s = max(self._sent_s + self._period_s, after_s + 1, now_s, 1.0)
+            next_s = max(self._next_s, after_s + 1, now_s, 1.0)
             return Label(roundest(max(after_s, 0.0), next_s), is_alarmed)
         if after_s < now_s - 1.1 * periods.KEPT_S:  # the office uses none so old
             return Label(0, is_alarmed)
