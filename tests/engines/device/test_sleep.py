@@ -77,6 +77,9 @@ class Bench:
                 self.other.read()
         return ready
 
+    def read_gauges(self, gauges):
+        pass
+
     def listen(self, now_s, frames, fixes, timer_s):
         self.wakes.append((timer_s, [(int(t_s), payload) for t_s, payload in frames]))
         return []
@@ -84,6 +87,7 @@ class Bench:
     def speak(self, ranges_m):
         windows, next_s = (Window(0, 10, 60),), self.wakes[-1][0] // 600 * 600 + 605
         sleep = Sleep(next_s, windows, windows, (Pattern(0, b"\xff", b"!"),), rouse_s=30)
+        sleep = sleep._replace(tick_on=(Pattern(0, b"\xff", b"*"),), tick_s=0.5, period_s=20)
         return Output(
             [], Estimate(1, 0, 0, 0, 0, 0, 1, (Ellipse(0, 0, 1, 1, 0),)), [], [], sleep=sleep, relay_on=RELAY_ON
         )
@@ -128,6 +132,12 @@ def test_a_stake_sleeps_until_it_is_due_or_called_and_gets_what_its_radio_held(t
     assert bench.run(4, deeds) == [(605, [(122, b"held")]), (750, [(722, b"!call")]), (1205, [])]
     assert (bench.suspended_s > 1130) == (hook is suspend)
     assert ("devices.suspend failed" in _as_text(bench.reports[-1], {})) == (hook is fail)
+
+
+@pytest.mark.parametrize("keys", [{}, {"power": {}, "suspend": suspend}])
+def test_an_urgent_frame_wakes_a_stake_at_the_next_tick(tmp_path, monkeypatch, keys):
+    bench = Bench(tmp_path, monkeypatch, **keys)
+    assert bench.run(3, {122: says(b"*news")}) == [(140.5, [(122, b"*news")]), (605, [])]
 
 
 @pytest.mark.parametrize("keys", [{}, {"power": {}, "suspend": suspend}])

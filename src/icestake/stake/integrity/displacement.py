@@ -232,7 +232,8 @@ class DisplacementMonitor:
         if len(lost) < max(FOOTHOLDS, len(left) + 1):
             return False
         lost_s = median(peer.heard_s for peer in lost)
-        return any(neighbours.table[peer.slot, CHECKED] < lost_s or peer in self._broken_m for peer in left)
+        checked_s = neighbours.table[:, CHECKED]
+        return any(checked_s[peer.slot] < lost_s or peer.tries > 1 or peer in self._broken_m for peer in left)
 
     def is_refuted(self) -> bool:
         """Whether some live link contradicts the stake's place, and none bears it out. Call it after each step."""

@@ -230,8 +230,13 @@ class FailureDetector:
                 del self._watches[tag]
 
     def to_ping(self) -> list[int]:
-        """The silent stakes whose radios have yet to fail so often that chance does not explain it."""
-        return [each.address for each in self._watches.values() if self._lacks_pings(each, SURE_PINGS)]
+        """The silent stakes whose radios have yet to fail so often that chance does not explain it.
+
+        Many that are silent at once need few pings each, and the bytes are better spent on questions.
+        """
+        silent = sorted([each for each in self._watches.values() if each.case], key=lambda each: each.failures)
+        least = SURE_PINGS if len(silent) < FEWEST_LINKS or self._neighbours.listens else FIRST_PINGS
+        return [each.address for each in silent if self._lacks_pings(each, least)]
 
     def _lacks_pings(self, watch: _Watch, least: int) -> bool:
         """No verdict waits long for a ping that cannot be made."""
@@ -515,9 +520,10 @@ class FailureDetector:
             self._say(self._untold.pop(), HEARSAY)
         firsts_s |= {watch.address & _TAG: case.first_s for watch, case in cases if case.asked > 1}
         is_jammed = self._neighbours.crowded and self._model.sheet.radio.collisions
+        failed = sum(case.is_sudden and watch.failures >= FIRST_PINGS for watch, case in cases)
         has_company = self._count_silent_links() >= (FEWEST_IN_A_JAM if is_jammed else FEWEST_LINKS)
         for watch, case in cases:
-            if self._lacks_pings(watch, FIRST_PINGS):
+            if self._lacks_pings(watch, FIRST_PINGS) and failed < FEWEST_LINKS - 1:
                 self._due_s, self._wake_s = now_s, min(self._wake_s, case.first_s + RANGING * beat_s)
                 continue
             if not case.asked and watch.failures:  # they count as its first questions

@@ -51,9 +51,7 @@ class Meeting(NamedTuple):
     """What a service has agreed with its neighbours, by the mesh's time. The survey may sleep through its wake."""
 
     at_s: float = math.inf  # the stake wakes at this very instant, unless it has woken just before
-    listen: tuple[Window, ...] = ()  # on a battery, its radio also listens in these ...
-    answer: tuple[Window, ...] = ()  # ... and answers ranging in these
-    peer: int = -1  # an address to range in that wake
+    listen: tuple[Window, ...] = ()  # on a battery, its radio also listens in these
 
 
 class Agenda:

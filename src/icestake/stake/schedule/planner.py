@@ -81,15 +81,12 @@ class Planner:
 
     def begin(self, now_s: float, timer_s: float, rounds: int) -> None:
         """Begins a wake so many rounds after the last full one. A brief one counts none."""
-        agenda, timetable = self.agenda, self.timetable
         if rounds:
             self._round, self._began_s = self._round + rounds, timer_s
             self._stride.note(self._round, now_s)
-        if timetable:
-            timetable.begin(timer_s, rounds)
+        if self.timetable:
+            self.timetable.begin(timer_s, rounds)
         self.tell_time(now_s, timer_s)
-        if self.peer < 0:
-            self.peer = max([each.peer for name, each in agenda.meetings.items() if agenda.is_due(name)], default=-1)
 
     def tell_time(self, now_s: float, timer_s: float) -> None:
         self.agenda.mesh_s = timer_s + self.timetable.time.offset_s if self.timetable else now_s
@@ -124,8 +121,7 @@ class Planner:
             tick_s = ticks.next_s(agenda.mesh_s, SHORT_BYTES, self._dice.roll()) - lead_s
             sleep = sleep._replace(tick_s=tick_s, period_s=ticks.period_s)
         for each in agenda.meetings.values() if self.is_on_battery else ():
-            listen, answer = _with(sleep.listen, each.listen, lead_s), _with(sleep.answer, each.answer, lead_s)
-            sleep = sleep._replace(listen=listen, answer=answer)
+            sleep = sleep._replace(listen=_with(sleep.listen, each.listen, lead_s))
         return sleep._replace(tick_on=self.tick_on)
 
     def _surveys_sleep(
