@@ -232,8 +232,7 @@ class DisplacementMonitor:
         if len(lost) < max(FOOTHOLDS, len(left) + 1):
             return False
         lost_s = median(peer.heard_s for peer in lost)
-        checked_s = neighbours.table[:, CHECKED]
-        return any(checked_s[peer.slot] < lost_s or peer.tries > 1 or peer in self._broken_m for peer in left)
+        return not left or any(neighbours.table[each.slot, CHECKED] < lost_s or each in self._broken_m for each in left)
 
     def is_refuted(self) -> bool:
         """Whether some live link contradicts the stake's place, and none bears it out. Call it after each step."""
