@@ -4,6 +4,7 @@ import dataclasses
 import select
 import subprocess
 from contextlib import ExitStack, closing
+from types import SimpleNamespace
 
 import pytest
 
@@ -101,11 +102,12 @@ class Bench:
             if len(self.wakes) == wakes:
                 raise KeyboardInterrupt
 
-        self.deeds = deeds
+        calls = {name: getattr(self, name) for name in ("read_gauges", "listen", "speak", "relay")}
+        self.deeds, stake = deeds, SimpleNamespace(now_s=0.0, **calls)
         with self.stack, own_disk(self.config), control_socket.listening(self.config.disk) as listener:
             running = station.Station(self.config, self, self.radio, None, listener)
             with pytest.raises(KeyboardInterrupt):
-                running.live(lambda _: self, publish)
+                running.live(lambda _: stake, publish)
         return [(pytest.approx(t_s, abs=0.01), frames) for t_s, frames in self.wakes[1:]]
 
 
