@@ -103,3 +103,14 @@ def test_the_office_bars_a_gap_within_half_an_hour_though_nothing_arrives_from_i
     run = gapped(tmp_path, 3.5, silenced=[f"s{n}" for n in range(32) if n % 8 > 2])
     assert (route(run, 1, 6.5), route(run / "office", 1, 2)) == (1, 0)
     assert route(run / "office", 1, 6.5) == 1
+
+
+def test_a_gateway_that_was_paused_does_not_date_an_old_sweep_anew(tmp_path):
+    """It stops just before a sweep's end, with all that sweep's words unread, and the other stakes die meanwhile."""
+    others = {"ids": [f"s{n}" for n in range(6) if n != 1]}
+    pause = {"kind": "pause", "start_s": 2995, "duration_s": 1500, "select": {"ids": ["s1"]}}
+    faults = [pause, {"kind": "crash", "start_s": 3100, "select": others}]
+    path = grid(tmp_path, 3, 2, (0, 2, 3, 5), [1], duration_s=4800, fault=faults)
+    run_sim(load_scenario(path), tmp_path / "run", 1)
+    news = Survey([tmp_path / "run" / "office"]).news
+    assert not news.overdue(2900.0).any() and np.delete(news.overdue(4800.0), 1).all()

@@ -116,7 +116,7 @@ def test_a_config_from_a_scenario_tells_what_a_run_would(tmp_path):
         assert icestake(tmp_path / f"{name}.toml", "--write", name, "--scenario", survey, *more).exit_code == 0
     scenario, (first, second) = load_scenario(survey), (load_config(tmp_path / f"s{n}.toml") for n in (0, 1))
     assert first.devices.gps and not second.devices.gps and second.devices.radio == "udp://127.0.0.1:7000"
-    assert dataclasses.replace(first.told, id="s1", altitude_m=2910) == second.told
+    assert dataclasses.replace(first.told, id="s1", altitude_m=2910, number=1) == second.told
     radio = dataclasses.replace(scenario.sheet.radio, clock_drift_ppm=20, collisions=True)
     assert (first.told.box, first.told.round_s, first.told.sheet.radio) == (scenario.box, 30, radio)
     assert first.told.sheet.terrain.map_scale == pytest.approx(0.99914, abs=1e-5)

@@ -27,6 +27,7 @@ from icestake.stake.uplink.words import Label, Swept
 
 UPLINK_S, UPLINK_ROUNDS = 3600.0, 60  # a gateway that has had no receipt for the longer gives way to others
 HARMLESS = {"lost", "spares"}  # they bar none of the ground of the stake that raises them. A lost one sets no bit
+AHEAD_S = 3600.0  # the office takes nothing that is dated further ahead
 GAP_ROUNDS = 3, 12, 30  # after news of a gap, the readings that measure it are sent at these times
 
 
@@ -119,7 +120,8 @@ class Reporter:
 
     def _begin(self, now_s: float) -> None:
         """After a boot, or when the stake has taken its neighbours' time."""
-        boot_s = now_s if self._is_restart else None
+        told_s = self._voucher.withdraw()  # which the office may have taken, if that is not far ahead
+        boot_s = (max(now_s, told_s) if told_s < now_s + AHEAD_S else now_s) if self._is_restart else None
         self._account, self._gap_s, self._is_restart = Account(self._own), [], True
         self._receipted_s = self._repeated_s = now_s
         self._account.load(self._disk, now_s)
@@ -178,11 +180,11 @@ class Reporter:
 
     def _sweep(self, output: Output) -> list[bytes]:
         """A gateway's sweeps and their receipts also show both ends that its uplink works."""
-        label = self._voucher.label(self._now_s, output.estimate, self._sweeper.left_s)
+        label = self._voucher.label(self._now_s, output.estimate, max(left_s := self._sweeper.left_s, 0.0))
         if distance := self._calls.distance:
             self._arrived += [words.pack(Swept(self._now_s, True, {}))] * self._is_gateway
             return self._sweeper.speak(label, distance)
-        self._arrived.append(words.pack(Swept(self._now_s, True, self._sweeper.gather(label))))
+        self._arrived.append(words.pack(Swept(self._now_s + min(left_s, 0.0), True, self._sweeper.gather(label))))
         return []
 
     def _take_arrived(self) -> list[bytes]:

@@ -49,8 +49,8 @@ class Sweeper:
 
     @property
     def left_s(self) -> float:
-        """Until this sweep reaches the gateway."""
-        return max(self._sweep.turn_s(0, self._number) - self._budget.agenda.mesh_s, 0.0)
+        """Until this sweep reaches the gateway. Below 0 if the stake is late, as after a pause."""
+        return self._sweep.turn_s(0, self._number) - self._budget.agenda.mesh_s
 
     def sift(self, frames: Sequence[Frame]) -> Sequence[Frame]:
         """Keeps the words of the next sweep, and returns all but words."""

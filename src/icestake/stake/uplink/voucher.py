@@ -67,6 +67,12 @@ class Voucher:
         """The way to the gateway has been out, so a standing without a receipt may be lost."""
         self._has_news |= bool(self._parcels)
 
+    def withdraw(self) -> float:
+        """Stops repeating its newest standing, and returns the time of that."""
+        for parcel in self._parcels:
+            self._shipper.withdraw(parcel)
+        return self._sent_s
+
     def review(self, now_s: float, estimate: Estimate, most_bytes: int) -> bool:
         """Sends a standing, if one is due. Returns whether it has."""
         self._first_s = min(self._first_s, now_s + self._wait_s)
@@ -79,8 +85,7 @@ class Voucher:
         is_repeat = now_s >= self._sent_s + self._daily_s > -math.inf
         is_news = self._has_bar or self._safe_s <= max(self._void_s, self._outgrown_s(now_s, estimate)) > -math.inf
         standing = self._standing(now_s, estimate)._replace(items=self._account.items(now_s))
-        for parcel in self._parcels:
-            self._shipper.withdraw(parcel)
+        self.withdraw()
         self._parcels = standings.pack(standing, *self._origin, self._model, most_bytes)
         for parcel in self._parcels:
             self._shipper.send(parcel, is_news or not is_repeat, is_news)
