@@ -1,6 +1,6 @@
 """What a stake says in a sweep: sets of an area's cells, as the bits of integers.
 
-A word may always leave out clear cells, or mark too many. So one that is cut to fit, or lost, can only close ground.
+Ground is closed unless a word says otherwise. So one that is cut to fit, or lost, opens nothing.
 """
 
 import io

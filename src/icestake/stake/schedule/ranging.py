@@ -31,8 +31,8 @@ WATCH_ROUNDS = 12  # a stake has a result at least this often, so that it notice
 PULSE_EARLY_ROUNDS, PULSE_LATE_ROUNDS = 5, 3  # on a pulse it takes one so much sooner, and wakes for one so much later
 WATCH_SHARE = 0.1  # ... unless that would take more of its budget than this
 WATCH_LINKS = 3  # in that time, if it wakes anyway: all on one pulse. See journal/crevasses/close-on-the-first-doubt.md
-LEASED_SHARE = 0.12  # on duty for a handheld it has one in every round, for at most this much of its budget
-LEASED_CHOICE = 3  # of links for that, or the one with the first appointment in the round would always win
+DUTY_SHARE = 0.12  # on duty for a handheld it has one in every round, for at most this much of its budget
+DUTY_CHOICE = 3  # of links for that, or the one with the first appointment in the round would always win
 UNCHECKED_M = 2.0  # it checks a link that the other end keeps once the ice could have moved this far: ranging may fail
 CARRY_ROUNDS = 10  # ranges are carried forward this often
 STIR_SHARE = 0.25  # of the time that makes a peer absent, between checks of all links: they must leave bytes for frames
@@ -73,9 +73,9 @@ class Ranger:
         affordable_s = model.sheet.ranging.exchange_bytes * model.round_s / (WATCH_SHARE * ledger.means.round_bytes)
         self._watch_s = self._usual_watch_s = max((WATCH_ROUNDS - 0.5) * model.round_s, affordable_s)
         self._most_watched = 1 if replayed else int(min(self._watch_s / max(affordable_s, 1.0), WATCH_LINKS)) or 1
-        leased_rounds = max(math.ceil(affordable_s * WATCH_SHARE / LEASED_SHARE / model.round_s), 1)
-        leased_rounds *= 2 if model.sheet.power else 1  # an appointment takes two tries
-        self._leased_watch_s, self._is_leased = (leased_rounds - 0.5) * model.round_s, False
+        duty_rounds = max(math.ceil(affordable_s * WATCH_SHARE / DUTY_SHARE / model.round_s), 1)
+        duty_rounds *= 2 if model.sheet.power else 1  # an appointment takes two tries
+        self._duty_watch_s, self._is_on_duty = (duty_rounds - 0.5) * model.round_s, False
         self._unchecked_s = max(UNCHECKED_M / model.bound_m_per_s, affordable_s * MAX_PEERS / 2)
         self._noise_m2 = self._least_noise_m2 = noise_m(model) ** 2
         self._blurred_m2 = max(noise_m(model), BLURRED * model.link_sigma_m) ** 2
@@ -202,7 +202,7 @@ class Ranger:
 
     def _is_checking(self, now_s: float) -> bool:
         """Whether a doubt has just made it check all its links, while a handheld may be showing its ground."""
-        return self._is_leased and now_s < self._stirred_s + CHECKING_ROUNDS * self._model.round_s
+        return self._is_on_duty and now_s < self._stirred_s + CHECKING_ROUNDS * self._model.round_s
 
     @property
     def _watch_links(self) -> int:
@@ -211,7 +211,7 @@ class Ranger:
 
     @property
     def _watch_due_s(self) -> float:
-        if self._is_leased:
+        if self._is_on_duty:
             return self._result_s + self._watch_s
         if self.is_pulsing:
             return self._result_s + self._watch_s - PULSE_EARLY_ROUNDS * self._model.round_s
@@ -222,7 +222,7 @@ class Ranger:
         if self._is_idle:
             return math.inf
         watch_s, peers, absent = self._result_s + self._watch_s, self._neighbours.peers, self._neighbours.absent
-        watch_s += PULSE_LATE_ROUNDS * self._model.round_s * (now_s < watch_s and not self._is_leased)
+        watch_s += PULSE_LATE_ROUNDS * self._model.round_s * (now_s < watch_s and not self._is_on_duty)
         probes_s = [
             interval.probe_s
             for peer, interval in self._intervals.items()
@@ -246,7 +246,7 @@ class Ranger:
         lead_s = PROBING_ROUNDS * self._model.round_s
         rested = self._rested(due)
         soon = [peer for peer in rested if self._is_mine(peer) and self._is_slot(self._intervals[peer], watch_s)]
-        watched = rested[:LEASED_CHOICE] if self._is_leased else soon or rested
+        watched = rested[:DUTY_CHOICE] if self._is_on_duty else soon or rested
         wanted = {
             peer: max(min(due_s, watch_s if peer in watched else math.inf, self._suspect_s(peer) - lead_s), 0.0)
             for due_s, _, peer in due
@@ -299,7 +299,7 @@ class Ranger:
             soon_s = now_s + (HEARTBEAT_ROUNDS - 1) * round_s
             quiet = [peer for due_s, _, peer in due if due_s > now_s and self._suspect_s(peer) < soon_s]
             wanted += filter(self._may_try, quiet)
-        count = self._watch_links if self.is_pulsing and not self._is_leased else 1
+        count = self._watch_links if self.is_pulsing and not self._is_on_duty else 1
         if (more := count - len(wanted)) > 0 and now_s >= self._watch_due_s:
             wanted += [peer for peer in self._rested(due) if peer not in wanted][:more]
         if new:
@@ -464,11 +464,11 @@ class Ranger:
                 interval = self._intervals[peer]
                 interval.probe_s, interval.due_s = min(interval.probe_s, now_s), None
 
-    def follow_lease(self, is_leased: bool) -> bool:
+    def follow_duty(self, is_on_duty: bool) -> bool:
         """Returns whether its closer watch begins now."""
-        was_leased, self._is_leased = self._is_leased, is_leased and not self._replayed
-        self._watch_s = self._leased_watch_s if self._is_leased else self._usual_watch_s
-        if begins := self._is_leased and not was_leased:
+        was_on_duty, self._is_on_duty = self._is_on_duty, is_on_duty and not self._replayed
+        self._watch_s = self._duty_watch_s if self._is_on_duty else self._usual_watch_s
+        if begins := self._is_on_duty and not was_on_duty:
             self._neighbours.review_round = 0
         return begins
 

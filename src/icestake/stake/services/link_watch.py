@@ -56,7 +56,7 @@ class LinkWatch:
             mapper.is_check_asked, has_errand = False, True
             ranger.stir(now_s, is_own_doubt=False)
         is_jammed = self._neighbours.listens and self._model.sheet.radio.collisions
-        if ranger.follow_lease(mapper.is_on_duty and not is_jammed) or has_errand:
+        if ranger.follow_duty(mapper.is_on_duty and not is_jammed) or has_errand:
             self._planner.rouse(Effort.ERRAND)
 
     def choose(self, now_s: float, has_gps: bool) -> list[int]:

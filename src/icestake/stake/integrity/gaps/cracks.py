@@ -46,7 +46,7 @@ MOST_LINKS = MAX_PEERS + MAX_STRAYS
 SOON_ROUNDS = 12  # until it looks through readings that came late
 VOTING_ROUNDS = 5 * tears.VOTE_ROUNDS  # after a step, the links are counted in every wake for so long
 COMPARED_ROUNDS = 2 * VOTING_ROUNDS  # from a life's first reading, until any step from an undated range is judged
-WARNED_ROUNDS = 80  # after a neighbour has told of an open link; it does so again in each edition
+WARNED_ROUNDS = 80  # after a neighbour has told of an open link; it does so again twice in that time
 SHARP_ALONE, SHARP_WARNED, SHARP_SUSPECTED = 4.0, 2.0, -1.0  # in variances: by which a slow crack must beat a band
 STRANGERS = 3  # with so many peers, and none that it knew when it raised them, a stake has been carried elsewhere
 _SLOT, _COMPANY_SLOT, _UNDATED_SLOT = "opening", "opening company", "undated ranges"
@@ -77,7 +77,6 @@ class CrackWatch:
         self._saved = dict(self._closed_m)
         self._told_m: dict[int, float] = {}  # the same, from the other ends since the last look
         self._reminded_m: dict[int, float] = {}  # the same from other neighbours, by tag, until the link is ranged
-        self.has_found_closed = False  # such a link
         self._denying: set[int] = set()  # those that have said since then that they were replanted ...
         self._excused_s: dict[int, float] = {}  # ... and until when their links' steps therefore count for nothing
         self._denied: set[int] = set()  # those to be told the same of this stake
@@ -273,9 +272,7 @@ class CrackWatch:
         """Those of the links that it was reminded of whose ranges have not returned."""
         ranged = self._histories.keys() & self._neighbours.peers.keys()
         from_m = {each: self._reminded_m.pop(each & TAG) for each in ranged if each & TAG in self._reminded_m}
-        still_m = {each: closed_m for each, closed_m in from_m.items() if not self._is_back(each, closed_m)}
-        self.has_found_closed |= len(still_m) < len(from_m)
-        return still_m
+        return {each: closed_m for each, closed_m in from_m.items() if not self._is_back(each, closed_m)}
 
     def _excuse(
         self, now_s: float, told_m: dict[int, float], torn: dict[int, list[Step]], moves: dict[int, list[Step]]

@@ -28,23 +28,9 @@ def gaps_in(body: bytes) -> dict[int, int]:
     return {tag: closed for tag, closed, changed in _about_links(body) if not changed}
 
 
-def names_open_link(body: bytes) -> bool:
-    """Whether any record tells of one, or reminds of one."""
-    return any(closed for _, closed, _ in _about_links(body))
-
-
 def reminder(near: int, far: int, closed: int) -> bytes:
     """The same record from a third stake, for `near`, which once told it of that link."""
     return WORD.pack(far << 8, closed % _WRAP, _REMINDS | near % _REMINDS)
-
-
-def all_clear(near: int) -> bytes:
-    """A reminder of no link: the sender was reminded of some, and has found their ranges to be back."""
-    return reminder(near, near, 0)
-
-
-def has_all_clear(body: bytes) -> bool:
-    return any(whom >= _REMINDS and not closed for _, closed, whom in _about_links(body))
 
 
 def reminders_in(body: bytes, near: int) -> dict[int, int]:
