@@ -46,7 +46,7 @@ SHEET_PEERS = 10
 RELIST_M = 0.7  # a range that has moved this much is listed again at once
 DOUBTED_M2, FINE_M = 1.0, 0.1  # or this much, beside a GPS stake that the patch places this loosely
 SHIFTED_M, GONE_ROUNDS = 4.0, 12  # a peer whose other links jump this far, and that stays silent, was carried away
-WARY_ROUNDS, AWAITED_ROUNDS = 30, 7  # after news of a moved group, and after a peer has restarted
+WARY_ROUNDS = 30  # after news of a moved group
 CROWD_SWAPS = 4  # links that a list may gain or lose in a crowd without a new patch
 SMALL_SWAPS, SMALL_M = 2, 2.0  # such changes in a peer's list mean little to a stake whose anchors are firm ...
 PATIENT_ROUNDS = 120  # ... so they wait until its patch is this old, or up to thrice: a storm puts all patches in step
@@ -98,7 +98,6 @@ class LocalFrame:
         self._outposts: dict[int, Gaussian | None] = {}
         self._stale = self._worn = self._patient = False  # a worn patch is stale, but can wait if the stake is patient
         self._shifted: dict[Peer, float] = {}  # such peers, and when they had last been heard
-        self._awaited: dict[Peer, tuple[float, int]] = {}  # when each was last heard, and the round that ends the wait
         self._gone: set[int] = set()
         self.shunned: set[int] = set()  # the tags of new peers whose links fit no place that the mesh has for both
         self._builds = self._next_build = self._next_relist = self._wary_until = self._mixed_until = 0
@@ -195,20 +194,6 @@ class LocalFrame:
         """Any of these peers that stays silent leaves the range list."""
         self._shifted |= {peer: peer.heard_s for peer in peers}
 
-    def await_companions(self, peer: Peer) -> None:
-        """A peer has restarted. Any that fell silent with it, and stay so, may have been replanted with it."""
-        neighbours, near_s = self._neighbours, GONE_ROUNDS * self._model.round_s
-        for other in neighbours.peers.values():
-            if other is not peer and abs(other.heard_s - peer.heard_s) < near_s:
-                self._awaited.setdefault(other, (other.heard_s, neighbours.round + AWAITED_ROUNDS))
-
-    def _review_awaited(self) -> None:
-        for peer, (heard_s, until) in list(self._awaited.items()):
-            if self._neighbours.round >= until:
-                del self._awaited[peer]
-                if peer.heard_s == heard_s:
-                    self._shifted[peer] = heard_s
-
     def _review_shifts(self, now_s: float) -> None:
         """The old range to a peer that was carried out of earshot would fold every patch that has it elsewhere."""
         peers, since_s = self._neighbours.peers, now_s - GONE_ROUNDS * self._model.round_s
@@ -275,7 +260,6 @@ class LocalFrame:
         """`refresh_s` is how long the ice takes to bend a patch. Returns whether the frame or any map changed."""
         neighbours, rebuilt = self._neighbours, False
         overdue = now_s - self._listed_s >= refresh_s
-        self._review_awaited()
         if self._shifted or self._gone or self.shunned or neighbours.unranged():
             self._review_shifts(now_s)
         self._outbox.is_linking = self._outbox.is_sprinting and any(

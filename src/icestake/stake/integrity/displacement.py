@@ -126,10 +126,8 @@ class DisplacementMonitor:
     def meet(self, peer: Peer, now_s: float) -> None:
         """A peer is new, or has begun a new life. Call it before its old belief is forgotten."""
         self._misplaced.discard(peer)
-        if peer.link:
-            self._frame.await_companions(peer)
-        elif peer.met > SILENT_ROUNDS and self._is_deserted():  # new links' results would put off the watch on the old
-            self._unchecked = True
+        if not peer.link and peer.met > SILENT_ROUNDS and self._is_deserted():
+            self._unchecked = True  # new links' results would put off the watch on the old
         self._note_home()
         if self._home and peer not in self._strangers and (self._choice.held or self._is_deserted()):
             self._open_vote(now_s)
