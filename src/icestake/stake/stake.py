@@ -200,7 +200,8 @@ class Stake:
         for about, kind in sorted(self.alarms.standing):
             self.alarms.set(about, kind, False)
         self._planner.begin_life()
-        self.life = Incarnation(*self._lasting, move)
+        ended, self.life = self.life, Incarnation(*self._lasting, move)
+        self.life.locator.publisher.beyond_m = ended.locator.publisher.beyond_m  # or its circle would shrink
         self.life.notes.append(why)
         if self._altitude_m is not None:
             self.life.take_altitude(self._altitude_m)

@@ -53,7 +53,7 @@ class Publisher:
         self._fastest_m_per_s = model.bound_m_per_s  # the highest bound that any region has grown by
         self._first_s = math.inf  # of this life's first estimate
         self._headroom, self._open = Headroom(model, self._silent_s), (-math.inf, 0.0)  # as of this newest fix
-        self._beyond_m = 0.0  # by which an earlier life's last row may have passed the circle
+        self.beyond_m = 0.0  # by which an earlier life's last row may have passed the circle
         self.withheld: Lobes = ()  # the belief's region, while it is not tied firmly enough to publish
         self._drawn = self._fresh_drawn = Drawn("no place", (), [])  # for `_last`, and for the newest fresh estimate
         self._outgrown_m = math.inf  # the semi-axis of `_last` from which its cause is ...
@@ -62,7 +62,7 @@ class Publisher:
     def publish(self, now_s: float, heard: bool) -> Estimate:
         model, modes, epoch = self._model, self._belief.modes, max(math.floor(now_s), 0)
         if self._first_s == math.inf:
-            self._beyond_m = max(FASTEST_ICE_M_PER_S * (now_s - self.evidence_s) - BOX_MARGIN_M, 0.0)
+            self.beyond_m = max(FASTEST_ICE_M_PER_S * (now_s - self.evidence_s) - BOX_MARGIN_M, self.beyond_m)
         self._first_s = min(self._first_s, now_s)
         if self._widen and self._last and modes and modes[0].assessed_s <= self.evidence_s:  # published already
             return self.carry(now_s)
@@ -147,7 +147,7 @@ class Publisher:
         return self._last
 
     def _circle_m(self, now_s: float) -> float:
-        return self._model.box_radius_m + self._beyond_m + 1.0 + 1.01 * BOX_GROWTH * self._fastest_m_per_s * now_s
+        return self._model.box_radius_m + self.beyond_m + 1.0 + 1.01 * BOX_GROWTH * self._fastest_m_per_s * now_s
 
     def _carried(self, last: Estimate, dt: float, epoch: int, age_s: float) -> Estimate:
         more_m = last.growth_m_per_s * dt * 0.001 + 1e-6  # against rounding, and a timer that runs slow
