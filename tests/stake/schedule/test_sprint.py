@@ -8,8 +8,13 @@ import pytest
 
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
+from icestake.stake.model import model_of
 from icestake.stake.ports import RadioSheet, StakeConfig
 from icestake.stake.radio.bucket import Bucket, can_sprint, given_s
+from icestake.stake.radio.neighbours import Neighbours, Peer
+from icestake.stake.radio.outbox import Outbox
+from icestake.stake.radio.wire import Message
+from icestake.stake.schedule.sprint import Sprint
 from icestake.stake.stake import Stake
 from icestake.storage.memory import MemoryDisk
 from tests.stake.net import BOX, ROUND_S, SHEET
@@ -71,6 +76,16 @@ def test_a_stake_sprints_only_if_it_has_the_bytes_and_the_air(told):
     config = StakeConfig("a", 0.0, BOX, ROUND_S, SHEET, just_planted=True)
     assert sleep_s(config) == ROUND_S / 8
     assert (sleep_s(config := replace(config, **told)) or config.round_s) > config.round_s / 4
+
+
+@pytest.mark.parametrize(("others", "is_quick"), [(2, True), (3, False)])
+def test_where_frames_collide_a_late_stake_sprints_until_it_has_company(others, is_quick):
+    config = StakeConfig("a", 0.0, BOX, ROUND_S, replace(SHEET, radio=RadioSheet(collisions=True)), just_planted=True)
+    sprint = Sprint(config, 9000.0, has_windows=False, may_sleep=True)
+    assert ROUND_S / 8 <= sprint.sleep(0.0).wake_s < ROUND_S / 6
+    newcomers = [Peer(each, each, 0, Message(each, 0, 0.0, 0, b"")) for each in range(others)]
+    sprint.attend(8.0, newcomers, False, Neighbours(99, 0, model_of(config.sheet, BOX, ROUND_S)), Outbox())
+    assert (sprint.sleep(8.0) is not None) == is_quick
 
 
 @pytest.mark.parametrize("round_s", [30.0, 60.0])

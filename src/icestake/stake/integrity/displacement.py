@@ -357,13 +357,19 @@ class DisplacementMonitor:
                     self._returned.add(peer)
                 self._break(peer, range_m, change_m)
         elif abs(change_m) < self._noise_m:
-            if peer in self._broken_m and link.disputed:  # it is back on its old trend
+            if peer in self._broken_m and not self._has_taken_break(peer):  # it is back on its old trend
                 self._misplaced.discard(peer)
                 del self._broken_m[peer]
             if self._is_open and peer not in self._strangers:
                 self._sound.add(peer)
             if self._restarted_s is not None:
                 self._checked.add(peer)
+
+    def _has_taken_break(self, peer: Peer) -> bool:
+        """Whether a broken link's readings agree on a new range. Until its first is answered, it has the old one."""
+        range_m, change_m = self._broken_m[peer]
+        is_nearer = abs(peer.slant_m - range_m) < abs(peer.slant_m - range_m + change_m)
+        return bool(peer.link and not peer.link.disputed and is_nearer)
 
     def _has_returned(self, peer: Peer, link: LinkRange, range_m: float, now_s: float) -> bool:
         """Whether a new range undoes the link's last jump, as when a radio's fault ends.
@@ -452,7 +458,8 @@ class DisplacementMonitor:
             is_sure = len(accusers) >= max(FOOTHOLDS, holding + silent + 1)  # silent ones may hold
             companions = holding if silent > len(broken) else len(self._sound - broken.keys())  # ranged yet or not
             hops = WARNING_HOPS * (companions >= COMPANIONS and not self._is_slight(silent))
-            least_m = median([abs(broken[peer][1]) for peer in accusers] or [0.0])
+            is_shown = len(accusers) > 1 or any(map(self._has_taken_break, accusers))
+            least_m = median([abs(broken[peer][1]) for peer in accusers]) if is_shown else 0.0  # one may be wild
             return self._verdict(hops, is_sure, least_m)
         is_due = 3 * changed >= holding and neighbours.round >= self._doubted + FRESH_ROUNDS
         return self._verdict(WARNING_HOPS) if is_due and not self._is_slight(silent) else self._at_rim()

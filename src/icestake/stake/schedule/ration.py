@@ -18,7 +18,7 @@ FIRST_TURNS, LAST_TURN = 2, 5  # it asks for no more in its first turns. After t
 GROWING = 1.07  # a crowd that seems this much larger than a round ago has not been counted yet
 STARTS_IN_ROUND = 6  # so many listeners in earshot begin to range in each round
 BACKBONE_ROUNDS = 20  # the longest that a listener waits for it
-STARTING_ROUNDS = 60  # of a life, in which only a result that leaves its link's trend is a reading at once
+STARTING_ROUNDS = 60  # of a life, at least, in which only a result that leaves its link's trend is a reading at once
 POINT_BYTES = 2.2  # of a normal point in a log
 SEASON_S = 120 * DAY_S  # intervals lengthen, up to a day, so that the room that is left would last this long ...
 RESERVE_S = 25 * DAY_S  # ... and if daily readings would use it up sooner than this, days are left out
@@ -59,9 +59,13 @@ class Ration:
         """Whether a young link may have one more result as a reading of its own.
 
         Where frames collide, one costs as much as a step of the mesh, and a cold start has too few of those.
+        Each link waits a time of its own, or all their readings would come together.
         """
-        load = self._load
-        if self._collides and self._neighbours.round < STARTING_ROUNDS:
+        load, neighbours = self._load, self._neighbours
+        if (
+            self._collides
+            and neighbours.round < STARTING_ROUNDS + (neighbours.address ^ peer.address) % STARTING_ROUNDS
+        ):
             return False
         return load.fill_with(peer.address) < FIRST_NOTICED and load.share(min(len(peer.readings), 2) + 1) >= 1.0
 
