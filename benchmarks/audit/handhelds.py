@@ -14,7 +14,7 @@ from benchmarks.audit.measures import Scores, excused
 from benchmarks.audit.record import Record
 
 MOST_HOPS = 26  # news may take 15 rounds at most
-WORD_ROUNDS = 64
+WORD_ROUNDS = 15
 
 
 class Shown(NamedTuple):
@@ -25,11 +25,8 @@ class Shown(NamedTuple):
 
 
 def check_handhelds(record: Record, scores: Scores, history: Path | None, found: Findings) -> None:
-    places = {table["id"]: (table["x"], table["y"]) for table in record.truth.settings.get("handheld", [])}
     rows = record.table("handhelds").to_pylist()
-    shown = [
-        Shown(row["t_s"], shapely.from_wkb(row["clear"]), places[row["handheld"]], row["handheld"]) for row in rows
-    ]
+    shown = [Shown(row["t_s"], shapely.from_wkb(row["clear"]), (row["x"], row["y"]), row["handheld"]) for row in rows]
     check_clear(record, scores, shown, "handheld", found)
     if history:
         check_clear(record, scores, list(_saved(record, history, found)), "visitor", found)

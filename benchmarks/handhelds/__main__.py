@@ -23,7 +23,7 @@ import numpy as np
 
 from benchmarks import campaign
 from benchmarks.grounds import GROUNDS
-from benchmarks.handhelds.measures import RINGS_M, coverage, hazard_rounds
+from benchmarks.handhelds.measures import HAZARD_M, RINGS_M, coverage, hazard_rounds
 from benchmarks.trial import parse_seeds
 from icestake.engines.firmware import Stake, warm_up
 from icestake.engines.sim import run_sim
@@ -117,7 +117,8 @@ def summary(trials: list[dict]) -> Iterable[str]:
             rings = ", ".join(f"{a / b:.1%} to {m} m" for a, b, m in zip(got, due, RINGS_M[1:], strict=True) if b)
             shares = [one[0].sum() / one[1].sum() for one in counts]
             yield f"coverage, {when}: {_spread(shares, '.1%')}, {np.mean(np.less(shares, 0.9)):.0%} under 90%; {rings}"
-    yield f"rounds for a hazard to go 1 km: {_spread((r for trial in trials for r in trial['hazards']), '.1f', max)}"
+    rounds = _spread((each for trial in trials for each in trial["hazards"]), ".1f", max)
+    yield f"rounds for a hazard to go {HAZARD_M:.0f} m: {rounds}"
     size, frames, us = (np.mean([trial[key] for trial in trials]) for key in ("bytes", "frames", "us"))
     yield f"a stake's hour: {size:,.0f} bytes in {frames:.1f} frames; {us:.1f} us a wake"
     if "twin" in trials[0]:

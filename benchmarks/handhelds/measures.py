@@ -15,10 +15,10 @@ from icestake.record.handhelds import read_handhelds
 from icestake.record.run import Run
 from icestake.world.conditions import NO_RADIO
 
-FIRST_ROUNDS = 5
-RINGS_M = (0, 500, 1000, 1500, 2000)
-HAZARD_M = 1000.0
-_STEP_M, _EVERY_ROUNDS = 17.0, 13  # neither divides the map's own cells or editions
+FIRST_ROUNDS = 8
+RINGS_M = (0, 250, 500)
+HAZARD_M = 350.0
+_STEP_M, _EVERY_ROUNDS = 17.0, 13  # neither divides the map's own cells or its bookings
 Rows = list[dict[str, Any]]
 
 
@@ -69,7 +69,7 @@ def coverage(run: Run, out: Path) -> dict[str, dict[str, np.ndarray]]:
 
 
 def hazard_rounds(run: Run, out: Path) -> list[float]:
-    """From each first alarm of a hazard until a handheld about 1 km off, and joined to it, shows it."""
+    """From each first alarm of a hazard until a handheld about `HAZARD_M` off, and joined to it, shows it."""
     scenario, rows, first_s, found = run.scenario, read_handhelds([out]), {}, []
     for alarm in run.record.table("alarms").sort_by("t_s").to_pylist():
         if alarm["raised"] and alarm["kind"] in ("lost", "opening"):

@@ -142,7 +142,6 @@ def test_a_gap_that_tears_every_link_parts_the_central_map_within_the_hour(tmp_p
 
 @pytest.mark.parametrize(("spacing_m", "width_m", "number"), [(50, 65, 130), (50, 200, 151), (54, 100, 142)])
 def test_a_gap_that_tears_every_link_is_barred_within_30_rounds_500_m_away(tmp_path, spacing_m, width_m, number):
-    """Editions are drawn in rounds 114, 150 and 186."""
     rng, columns = np.random.default_rng(number), 700 // spacing_m
     stakes = [
         {"x": spacing_m * (i + j % 2 / 2) + rng.uniform(-5, 5), "y": 0.866 * spacing_m * j + rng.uniform(-5, 5)}
@@ -185,7 +184,6 @@ def test_a_crevasse_that_has_stopped_opening_stays_barred_after_restarts(tmp_pat
 
 @pytest.mark.usefixtures("vouching_after_wipes")
 def test_a_gap_stays_barred_if_one_side_loses_its_disks_soon_after_the_other(tmp_path):
-    """Both between two editions, which begin in rounds 148 and 184."""
     wipes = [crash(minute / 60, "empty", side) | {"duration_s": 60} for minute, side in ((152, EAST), (168, WEST))]
     glacier = Glacier(tmp_path, 5.5, [move([3, 0], hour=1.5), *wipes])
     glacier.assert_barred_from(2.5)

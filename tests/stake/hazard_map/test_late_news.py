@@ -1,4 +1,4 @@
-"""Real stakes on a strip, where no stake can tell a handheld at once. Editions are drawn in round 114."""
+"""Real stakes on a strip, where no stake can tell a handheld at once."""
 
 import pytest
 import shapely
