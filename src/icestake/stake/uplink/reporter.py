@@ -108,7 +108,9 @@ class Reporter:
             if self._voucher.review(now_s, output.estimate, carrier.parcel_bytes):
                 self._repeat_readings()
             sent = self._sweep(output) if (is_turn := sweeper.is_due) else []
-            self._shipper.step(now_s, ledger, self._fill, self.charge, self._voucher.has_gone_ahead(now_s))
+            self._shipper.step(
+                now_s, ledger, self._fill, self.charge, self._voucher.has_gone_ahead(now_s, calls.distance)
+            )
             if is_heard or is_turn:
                 sent += carrier.speak(calls.parents, not calls.distance, calls.companions)
             if is_turn and (carrier.load_bytes or self._voucher.is_awaiting or len(calls.parents) < 2):

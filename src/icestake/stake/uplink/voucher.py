@@ -16,7 +16,7 @@ from icestake.stake.uplink.words import Label, roundest
 
 # journal/office/what-a-bit-vouches-for.md has the figures behind these.
 MARGIN_M, WIDE_MARGIN = 2.5, 2.0  # a circle is so much wider than the region; or so many times, if that is not usable
-LEAST_MARGIN_M = 0.3  # with less left, a new standing is sent, so that it arrives in time ...
+LEAST_MARGIN_M = 0.15  # with less left, a new standing is sent, so that it arrives in time ...
 GOOD_MARGIN_M = 1.0  # ... if that would have this much
 WAIT_ROUNDS = 60  # for such a region, after which any will do
 MOST_TOLD = 32
@@ -48,9 +48,9 @@ class Voucher:
     def is_awaiting(self) -> bool:
         return bool(self._parcels)
 
-    def has_gone_ahead(self, now_s: float) -> bool:
-        """Whether its first standing has its receipt, or has had time for that. Readings wait until then."""
-        return self._safe_s > -math.inf or now_s > self._first_s
+    def has_gone_ahead(self, now_s: float, distance: int) -> bool:
+        """Whether its first standing has its receipt, or has had time for that from so far. Readings wait for it."""
+        return self._safe_s > -math.inf or now_s > self._first_s + min((distance - 1) * self._wait_s, DAY_S / 2)
 
     def note_news(self, now_s: float, may_bar: bool, is_alarm: bool) -> None:
         self._has_news, self._has_bar = True, self._has_bar or may_bar
