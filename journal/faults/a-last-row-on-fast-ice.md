@@ -37,3 +37,8 @@ In the other, seed 7, the lag is 3.4 m while the fixes show 2.1, and coverage fa
 But it took their open share from 0.82 to 0.68, under the test's own floor, so I left it out. **That miss is open.**
 
 **Tests.** `tests/stake/publish/test_headroom.py`. Its first case was an expected failure.
+
+## A slow timer
+
+A run with drifting clocks broke `widening` by a micrometre: after a silent sleep of three minutes, a timer that ran 17 ppm slow had spent too little of this slack.
+The plain estimate already counts 0.1% more time for that, and its headroom now does too. The test is `test_a_slow_timer_does_not_keep_slack_that_a_silence_has_used_up`.

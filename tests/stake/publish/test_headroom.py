@@ -4,7 +4,8 @@ import math
 
 import pytest
 
-from icestake.stake.ports import DAY_S
+from icestake.stake.ports import DAY_S, Ellipse, Estimate
+from icestake.stake.publish.headroom import Headroom
 from tests.stake.net import MODEL, Net, grid
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
@@ -36,3 +37,10 @@ def test_the_circle_after_a_long_stop_holds_a_row_of_the_first_hour():
         net.boot(name)
     (circle,) = net.run(1).estimate("1,1").region
     assert math.dist(last[:2], circle[:2]) + last.a < circle.a
+
+
+def test_a_slow_timer_does_not_keep_slack_that_a_silence_has_used_up():
+    bound, true_s, timed_s = MODEL.bound_m_per_s, 600.0, 600.0 * (1 - 100e-6)
+    headroom, first = Headroom(MODEL, 1080.0), Estimate(0, 0.0, 0, 0, 0, 0, bound, (Ellipse(0, 0, 3, 3, 0),), 1.0)
+    due = headroom.widen(first, 0.0, 15 * bound).carried(true_s, bound)
+    assert 0 < headroom.widen(first.carried(timed_s, bound), timed_s, 15 * bound).slack_m <= due.slack_m

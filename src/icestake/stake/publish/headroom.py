@@ -9,6 +9,7 @@ from icestake.stake.model import Model
 from icestake.stake.ports import Estimate
 
 _SAME_S = 0.5  # an age that has counted on to within this rests on no new evidence
+_SLOW = 1.001  # so much more time may have passed than a slow timer shows
 
 
 class Headroom:
@@ -26,8 +27,8 @@ class Headroom:
             return estimate
         slack_m = estimate.slack_m + excess_m_per_s * self._grace_s
         if came and went and estimate.age_s >= came.age_s + dt_s - _SAME_S:  # it must hold the last row, carried on
-            self.owed_m += max(went.grown_m(dt_s, bound) - came.grown_m(dt_s, bound), 0.0)
-            slack_m = min(slack_m, went.carried(dt_s, bound).slack_m)
+            self.owed_m += max(went.grown_m(_SLOW * dt_s, bound) - came.grown_m(dt_s, bound), 0.0)
+            slack_m = min(slack_m, went.carried(_SLOW * dt_s, bound).slack_m)
         else:
             self.owed_m = 0.0
         if excess_m_per_s or self.owed_m or slack_m != estimate.slack_m:

@@ -18,7 +18,7 @@ from icestake.stake.publish.region import Effect, Finding, Lobes, ellipse, reach
 
 TWIN_RADIUS = 4.5  # an ambiguous piece is a small survey of its own
 TWIN_BOUND = 0.4  # of what faulty links can do at a risk of 1 in 10,000: about that at 1 in 200
-HINGE_RADIUS = 3.6  # along twin lobes behind a neck: their error is one turn, and the hinge allows for NLOS paths
+HINGE_RADIUS = 3.6  # along twin lobes behind a neck: their error is one turn, which has its own allowance for obstacles
 TIES = 2  # links that it takes to fix a place
 FIRM_ROUNDS = 3  # that a place must stand before it is published: a first image can rest on one folded road
 FIX_FREEDOM = 15.0  # of a receiver's own track
