@@ -41,4 +41,4 @@ But it took their open share from 0.82 to 0.68, under the test's own floor, so I
 ## A slow timer
 
 A run with drifting clocks broke `widening` by a micrometre: after a silent sleep of three minutes, a timer that ran 17 ppm slow had spent too little of this slack.
-The plain estimate already counts 0.1% more time for that, and its headroom now does too. The test is `test_a_slow_timer_does_not_keep_slack_that_a_silence_has_used_up`.
+The headroom now counts 0.1% more time, as the plain estimate does, and twice the data sheet's drift. It also goes by the timer, since the survey's time may be slewed back. The test is `test_a_slow_timer_does_not_keep_slack_that_a_silence_has_used_up`.

@@ -142,7 +142,7 @@ class Stake:
 
     def speak(self, ranges_m: Sequence[float | None]) -> Output:
         output = self._transmitter.end_wake(self._speak(self._transmitter.end_exchanges(ranges_m)))
-        estimate = self.life.locator.publisher.with_headroom(output.estimate, self._clock.now_s)
+        estimate = self.life.locator.publisher.with_headroom(output.estimate, self._clock.timer_s)
         return output if estimate is output.estimate else output._replace(estimate=estimate)
 
     def _speak(self, ranges_m: Sequence[float | None]) -> Output:

@@ -100,14 +100,14 @@ class Publisher:
             largest_m = max(each.length_m for each in self._drawn.findings if each.source == fresh.cause)
             self._outgrown_m = fresh.region[0].a + OUTGROWN * min(largest_m, self._fresh_reach_m)
 
-    def with_headroom(self, estimate: Estimate, now_s: float) -> Estimate:
+    def with_headroom(self, estimate: Estimate, timer_s: float) -> Estimate:
         """Takes each wake's estimate as it leaves the stake. See `Headroom`."""
         beacons, excess = self._anchors.beacons, 0.0
         if self._last and self._widen and not self._is_silent:
             if self._open[0] != beacons.fixed_s:
                 self._open = beacons.fixed_s, _motion(0j, self._open_m_per_s)[2]
             excess = max(self._open[1] - beacons.bound_m_per_s, 0.0)
-        return self._headroom.widen(estimate, now_s, excess)
+        return self._headroom.widen(estimate, timer_s, excess)
 
     def explain(self) -> Explanation:
         """Why the last region has its size."""
