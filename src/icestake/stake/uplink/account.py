@@ -39,8 +39,9 @@ class Account:
             self._alarms[alarm], self._is_saved = now_s, False
 
     def items(self, now_s: float) -> list[Item]:
-        """An alarm that was raised and cleared in one second is dated so that the office takes them in that order."""
-        items = [Item(min(each.last_s, now_s), peer_of(each, self._own), READ, True) for each in self.readings]
+        """The office goes by whole seconds. So a link's readings of one count once, and a clear follows its alarm."""
+        named = {(min(each.last_s, now_s) // 1, peer_of(each, self._own)) for each in self.readings}
+        items = [Item(*each, READ, True) for each in sorted(named)]
         for alarm, t_s in self._alarms.items():
             cleared_s = self._alarms.get(alarm._replace(raised=False), now_s + 1) if alarm.raised else now_s + 1
             items.append(Item(min(t_s, cleared_s - 1), *alarm))
