@@ -118,7 +118,7 @@ class Timetable:
 
     def is_appointment(self, timer_s: float) -> bool:
         """Whether a wake at this time is only for ranging: no neighbour need be listening."""
-        return abs(timer_s - self._appointment_s) < NOTICE_ROUNDS * self._round_s / 2
+        return -self._guard_s / 2 < timer_s - self._appointment_s < NOTICE_ROUNDS * self._round_s / 2
 
     def begin(self, timer_s: float, rounds: int) -> None:
         self._timer_s, self._round = timer_s, self._round + rounds
