@@ -5,7 +5,7 @@
 ## Quicker turns: all lost
 
 A round's turns can be drawn twice or three times in a round, and one frame in each is about what the air carries. I expected that to gain four to seven rounds.
-`benchmarks/tradeoffs/patches/quick-turns.patch` has it. These are 1,000 stakes with five receivers and `frostmark-field`'s hardware, on batteries, for 30 rounds of seed 1.
+`benchmarks/tradeoffs/patches/quick-turns.patch` has it, on `28a3cdbb`, with the variable `X` for the first three columns. These are 1,000 stakes with five receivers and `frostmark-field`'s hardware, on batteries, for 30 rounds of seed 1.
 
 | wakes in each of the first 16 rounds | frames in a wake | waits for whole lists, and repeats nothing | open share | usable in rounds 20; 30 | variance in round 20 (m²) |
 | --- | --- | --- | --- | --- | --- |
@@ -19,7 +19,7 @@ A round's turns can be drawn twice or three times in a round, and one frame in e
 Links came only about a round sooner, since an offer and its answer are lost as often at any pace. Patches were then built from fewer lists, so first images were wider.
 And a wider image needs more [steps](steps-are-what-the-first-hour-lacks.md), for which the first hour has no bytes. A step costs about 90, and from round 20 a stake has about 87 a round.
 
-## Fewer bytes: both won
+## Fewer bytes
 
 So each 90 bytes that are saved early are one more step. The same ground, for 45 rounds, by which time [retelling at once](../readings/retell-at-once.md) had doubled what a reading costs:
 
@@ -28,9 +28,11 @@ So each 90 bytes that are saved early are one more step. The same ground, for 45
 | before | 0.270, 0.215 | 0.27, 0.32 | 0.74, 0.49 | 0.3 |
 | For 60 rounds, a young link's result is a reading at once only if it leaves the trend | 0.412, 0.246 | 0.44, 0.18 | 0.86, 0.69 | 0.55 |
 | **and a patch that amends one of the last 12 rounds is sent once** | 0.471, 0.349 | 0.71, 0.49 | 0.92, 0.78 | 0.65 |
-BEACONS
+| and a first beacon is sent once, not twice. Not kept | 0.475, 0.279 | 0.74, 0.36 | 0.91, 0.63 | 0.66 |
 
-Links are ranged as often as before, so a gap is seen as soon. But a link's second and third readings now come after round 60, so its rate is known later.
+A redraw moves these shares by up to 0.05. A stake makes about as many exchanges as before, but no young link has a second result of its own after 18 rounds. The watch and the hourly range come to it within about 40, and its rate is known later.
+
+**A first version** let all those readings fall due in round 60. Steps round a net then fell from 0.63 a round to 0.09, for ten rounds. Each link now waits for 60 to 120.
 
 ## What is left
 

@@ -8,9 +8,9 @@ Even on mains, a tenth of a net never opened.
 I logged every wake of one net and its surroundings, with the reason for each appointment and the largest term of each closed region.
 
 - From round 80, only 15 to 25% of the net's exchanges worked. A hub made six tries a round.
-- Of its appointments, 95% were checks of all links, or repeats of one that had failed. Under 2% were routine. So the checks fed on each other.
+- Even after the first change below, 95% of its appointments were checks of all links, or repeats of one that had failed. Under 2% were routine. So the checks fed on each other.
 - A listener was usable by its count of links: 3% with four, 22% with five, 58% with six, and 90% with nine. Few hubs were full.
-- A listener that still lacked a link asked for it in one round of six. On batteries that also had to be the round of the hub's appointment, and it let seven in ten pass. So it made one try in 100 rounds.
+- A listener that still lacked a link asked for it in one round of six. On batteries that also had to be the round of the hub's appointment, and it let seven in ten pass. Listeners made one such try in 100 rounds, on average.
 
 ## Changes
 
@@ -22,7 +22,7 @@ Each row is one run of seed 1, and adds to the one before. The first has 800 sta
 | A hub's appointment is longer, by 1.3 s for each ten links. In a crowd, tries double from one. Busy stakes answer throughout for 75 rounds | 0.79; 0.49 | 103 |
 | Failures start checks only when they are rare at the measured loss. A loosely held listener seeks up to ten links, and after 30 rounds in any round | 0.81; 0.83 | 82 |
 | the same, without the former map's frames and its calls for checks | 0.94; 0.92 | 8 |
-FINAL
+| with the map by bookings, [pings](../crevasses/ping-before-asking.md), and the changes below | 0.89; 0.91, and 0.89 in round 220 | 31 by round 220 |
 
 **A wrong guess.** I expected the length of the appointment to be the cause, since three or four askers shared 0.4 s. It only put the collapse off by twenty rounds.
 Any fixed count of failures is common at some loss, and each check raises the loss. The count now follows the loss, which is the negative feedback that was missing.
