@@ -35,7 +35,7 @@ The survey used 6,000 to 7,000 bytes an hour in them, where the model had allowe
 
 - **The largest gain was a bug.** A share reserves only what is demanded. Both the word and the cargo withdrew their demands just before they asked what they might spend, so they got only what a busy survey left.
   I first blamed parents and repeats, and tuned those for nothing. The trace that showed it was of one stake that had 89 bytes reserved for 25 minutes, and never sent 85.
-- **Keeping a distance from call to call was wrong.** It was meant to stop cargo from wandering. After a storm, 60 of 480 stakes went on taking each other for parents, and none of their bits arrived for the next two hours. A distance now rests on the newest call alone.
+- **Keeping a distance from call to call was wrong.** It was meant to stop cargo from wandering. After a storm, 60 of 480 stakes went on taking each other for parents, and none of their bits arrived in its second hour. A distance now rests on the newest call alone.
 - **Stakes beside the gateway passed cargo round among themselves.** After three lost answers they fell back on their companions, which always answered, and never tried the gateway again. As few as 6 parcels arrived in half an hour. A parcel now steps aside only once.
 - **Most bits are lost on the last hop,** which has one listener: 0.84 arrived from one hop, and 0.85 to 0.91 from two to ten.
 - **A paused gateway dated an old sweep anew,** which kept dead stakes clear for another lease. It now dates a sweep by its planned end.
