@@ -133,3 +133,16 @@ def test_cargo_gets_its_share_of_a_busy_mesh_that_wants_every_byte():
     net.carriers[1].post(parcel(1))
     net.run(30)
     assert parcel(1) in net.arrived
+
+
+def test_a_receipt_waits_for_a_stake_that_was_out_of_reach_for_all_its_tries():
+    net = Ranks(2, 1, loss=0)
+    net.dead = {0}
+    net.carriers[2].post(parcel(1))
+    net.run(20)
+    net.dead = {2}
+    net.run(200)
+    net.dead, net.inbox[2] = set(), []
+    net.carriers[2].post(parcel(2))
+    net.run(40)
+    assert shortened(code_of(parcel(1))) in net.receipts[2]

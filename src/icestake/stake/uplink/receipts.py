@@ -9,7 +9,8 @@ from icestake.stake.uplink.parcels import CODE_BYTES, NAME_BYTES
 SHORT_BYTES = NAME_BYTES + 1  # of a code on air. A stake by a gateway mistakes one for its own once in 10,000 years
 MOST_PARCELS = 4096  # a day's at a gateway of 2,000 stakes, in under 1 MB
 MOST_RECENT, MOST_OWED = 512, 1024
-REPEAT_ROUNDS = 100  # the same parcel is new after this long: its origin has sent it again
+REPEAT_S = 6000.0  # the same parcel is new after this long, since its origin has sent it again ...
+LEAST_ROUNDS, MOST_ROUNDS = 12, 100  # ... but within these
 TRIES = 5  # at a loss of 0.3, a receipt then fails at one hop in 400
 HURRIED_ROUNDS, LEISURE_ROUNDS = 2.5, 9.5  # the wait for an answer: from a stake that is roused, and one that is not
 
@@ -26,31 +27,36 @@ class _Owed:
     is_hurried: bool = False
     due_s: float = -math.inf
     answers: tuple[bytes, ...] = ()  # of the frames that it was sent in
-    is_in_reach: bool = False  # that stake has been heard since
+    is_stranded: bool = False  # it has had all its tries once
 
 
 class Trail:
     """A receipt is repeated until the stake that it is owed to answers, or is heard passing it on.
 
-    If that stake is out of reach for all the tries, as in a storm, they begin again when it is next heard.
+    If all the tries fail, as in a storm, they begin once more when that stake is next heard.
     """
 
     def __init__(self, round_s: float) -> None:
         self.owed: dict[bytes, _Owed] = {}  # by receipt
-        self._round_s = round_s
+        self._round_s, self._repeat_s = round_s, min(max(REPEAT_S, LEAST_ROUNDS * round_s), MOST_ROUNDS * round_s)
         self._came_from: dict[bytes, tuple[bytes, bool]] = {}  # by name: who is owed its receipt, and in a hurry
-        self._recent: dict[bytes, float] = {}  # when each came
+        self._recent: dict[bytes, tuple[float, bytes]] = {}  # when each first came, and who last brought it
         self._taker: dict[bytes, bytes] = {}  # who it was passed to
         self._stranded: dict[bytes, bytes] = {}  # receipts that wait for a stake to be heard again
 
     def note(self, code: bytes, sender: bytes, now_s: float, is_hurried: bool) -> bool:
-        """Takes a parcel's arrival. False if it has come lately, unless it is back from the stake that took it."""
+        """Takes a parcel's arrival. False if that stake has brought it lately, and so has missed the answer.
+
+        It may also come back, from the stake that took it or round a ring, when the way inwards has turned.
+        """
         name = code[:NAME_BYTES]
-        if is_new := abs(now_s - self._recent.get(name, math.inf)) >= REPEAT_ROUNDS * self._round_s:
-            self._came_from[name], self._recent[name] = (sender, is_hurried), now_s
+        came_s, brought_by = self._recent.get(name, (math.inf, b""))
+        if is_new := abs(now_s - came_s) >= self._repeat_s:
+            self._came_from[name], came_s = (sender, is_hurried), now_s
+        self._recent[name] = came_s, sender
         _bound(self._recent, MOST_RECENT)
         _bound(self._came_from, MOST_PARCELS)
-        return (self._taker.get(name) == sender and bool(self._taker.pop(name))) or is_new
+        return (self._taker.get(name) == sender and bool(self._taker.pop(name))) or is_new or sender != brought_by
 
     def note_own(self, code: bytes) -> None:
         self._came_from[code[:NAME_BYTES]] = b"", False
@@ -62,9 +68,7 @@ class Trail:
 
     def hear(self, sender: bytes) -> None:
         for receipt in [receipt for receipt, to in self._stranded.items() if to == sender]:
-            self.owed[receipt] = _Owed(self._stranded.pop(receipt), TRIES)
-        for owed in self.owed.values():
-            owed.is_in_reach |= owed.to == sender
+            self.owed[receipt] = _Owed(self._stranded.pop(receipt), TRIES, is_stranded=True)
 
     def hear_receipt(self, receipt: bytes, sender: bytes | None) -> bool:
         """Returns whether its parcel passed this stake. It has no sender if it comes by a gateway's uplink."""
@@ -96,7 +100,7 @@ class Trail:
             owed.due_s = now_s + (HURRIED_ROUNDS if owed.is_hurried else LEISURE_ROUNDS) * self._round_s
             if not owed.tries:
                 del self.owed[receipt]
-                if not owed.is_in_reach:
+                if not owed.is_stranded:
                     self._stranded[receipt] = owed.to
                     _bound(self._stranded, MOST_OWED)
 

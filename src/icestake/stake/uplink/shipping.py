@@ -27,6 +27,7 @@ RESHIP_S, MOST_RESHIP_S = (
     3 * DAY_S,
 )  # the wait for the receipt of readings, which doubles while none comes
 RESEND_ROUNDS = 150  # the same for an urgent parcel, up to a day
+OVERTAKEN_TRIPS = 2  # the further wait for a parcel, once a later one has its receipt
 OTHERS_S = 3 * DAY_S  # a reading that its taker has not got collected by then is sent by whoever holds it
 MARK_S = 1800.0  # receipts are gathered for this long, since each use of them reads the whole disk
 MOST_AWAITED = 64
@@ -183,6 +184,11 @@ class Shipper:
         audits.lacking.difference_update(done.readings)
         if not done.is_repeated:
             self._trip_s, self._reship_s = max(self._now_s - done.sent_s, 0.0), RESHIP_S
+            for each in self._awaited.values():  # one that it has overtaken by so much is lost
+                if each.sent_s <= done.sent_s:
+                    each.wait_s = min(
+                        each.wait_s, self._now_s - each.sent_s + max(OVERTAKEN_TRIPS * self._trip_s, SHIP_S)
+                    )
         if done.audit and told != code:
             with suppress(DiskError):  # the next audit is answered too
                 self._take_shortfall(done.audit)
