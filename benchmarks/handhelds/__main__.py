@@ -64,9 +64,9 @@ def metered(spent: Any, overhead_bytes: int) -> None:
     """Adds the frames, bytes and seconds of every stake's mapper to `spent`, which forked workers share."""
     speak = Mapper.speak
 
-    def timed(*arguments: Any) -> list[bytes]:
+    def timed(*arguments: Any, **keys: Any) -> list[bytes]:
         began_s = time.perf_counter()
-        sent = speak(*arguments)
+        sent = speak(*arguments, **keys)
         took_s = time.perf_counter() - began_s
         with spent.get_lock():
             cells = spent.get_obj()
