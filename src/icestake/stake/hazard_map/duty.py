@@ -14,7 +14,6 @@ from icestake.stake.hazard_map.word import (
     CLEAR,
     DOUBT,
     DUE_PARTS,
-    HOLD_SWEEPS,
     LOST,
     LOST_SWEEPS,
     ROUGH,
@@ -27,6 +26,7 @@ from icestake.stake.model import Model
 DITHER_ROUNDS = 0.1
 CENTRE_ROUNDS = 0.25  # after a sweep's end, until which the stakes round a disc's centre spread their long words
 APART_ROUNDS = 1 / 6  # by which two stakes' times may differ. A word that is any older belongs to an earlier sweep
+CORNER_SWEEPS = 4.5  # a neighbour's word serves for so long to span the cells beside it, and so must its marks
 SHOWN_SWEEPS = 8  # a bar is news, and is passed on, where clear cells have passed so lately
 FIRST_WORDS = 2  # name its vanished neighbours, whatever the sweep
 APRON_M = 4.0  # stakes vouch for this much ground beside their links; the central map allows 6
@@ -105,7 +105,7 @@ class Duty:
         shown = barred = rough = 0
         for each, sets in held.items():
             shown, barred = shown | sets[CLEAR], barred | sets[LOST]
-            if each >= number - HOLD_SWEEPS:
+            if each >= number - CORNER_SWEEPS:
                 barred, rough = barred | _union(sets, BARS), rough | sets[ROUGH]
         heard[DOUBT] &= shown
         barred |= _union(own, BARS)

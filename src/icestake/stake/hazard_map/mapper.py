@@ -29,8 +29,9 @@ WATCHED_SWEEPS = 6  # a stake vouches for so long after a range that fits
 SUSPICION_ROUNDS = 2 * TELLING_ROUNDS
 PLACED_SWEEPS = 20  # a tag alone counts for so long after its stake last gave its place
 BOOKING_BYTES = 36  # are held back, so that a booking need not wait for its bytes at each hop
+YOUNG_ROUNDS = 50  # but not so soon after a boot, when the survey has a use for every byte
+HELD_SHARE = 1 / 6  # nor over that share of the bucket, or the survey could never fill a frame
 WARNED_CELLS, WARNED_ROUNDS = 8.0, 10  # round a link that has grown, until the others along a gap have been ranged
-HELD_SHARE = 1 / 6  # of the bucket, at most, or the survey could never fill a frame
 LATE_ROUNDS = 5  # a life that begins after so many may have had another before it
 HEARD_ROUNDS = 2  # an older word does not show that its sweep goes on
 
@@ -146,7 +147,8 @@ class Mapper:
         """Before a sleep. The survey must wake to learn that a duty has begun or ended, or of a check."""
         if self._is_on:
             held_bytes = self._sender.frame_cost + BOOKING_BYTES
-            is_held = self._own.is_usable and not self.is_on_duty and held_bytes <= HELD_SHARE * self._budget.depth
+            is_ready = self._own.is_usable and self._neighbours.round > YOUNG_ROUNDS
+            is_held = is_ready and not self.is_on_duty and held_bytes <= HELD_SHARE * self._budget.depth
             self._budget.agenda.post_bytes(Priority.ALERT, held_bytes * is_held)
             is_news = self._was_on_duty != self.is_on_duty or self.is_check_asked
             due_s = -math.inf if is_news else min(self.herald.due_s, self._look_s)

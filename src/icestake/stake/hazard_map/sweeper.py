@@ -7,12 +7,12 @@ from icestake.stake.core.dice import Dice
 from icestake.stake.flood.flood import Flood
 from icestake.stake.hazard_map import frames
 from icestake.stake.hazard_map.booking import PARTS, TOPIC, WORD_BYTES, Booking, Shift, bookings_in, sweep_of
-from icestake.stake.hazard_map.duty import Duty
+from icestake.stake.hazard_map.duty import CORNER_SWEEPS, Duty
 from icestake.stake.hazard_map.frames import Sender
 from icestake.stake.hazard_map.marks import Marks
 from icestake.stake.hazard_map.standpoint import Standpoint
 from icestake.stake.hazard_map.vicinity import Vicinity
-from icestake.stake.hazard_map.word import CLEAR, HEAD_BYTES, HOLD_SWEEPS, TAG_BYTES, Word
+from icestake.stake.hazard_map.word import CLEAR, HEAD_BYTES, TAG_BYTES, Word
 from icestake.stake.model import Model
 from icestake.stake.ports import NOTICE_ROUNDS, Window
 from icestake.stake.radio.demands import PUNCTUAL_S, Agenda, Meeting, Priority
@@ -113,7 +113,7 @@ class Sweeper:
 
     def _say(self, now_s: float, duty: Duty, is_unproven: bool, is_startled: bool) -> bool:
         own, around, mesh_s = self._own, self._vicinity, self._agenda.mesh_s
-        since_s, here = now_s - HOLD_SWEEPS * self.period_s, own.place or duty.place
+        since_s, here = now_s - CORNER_SWEEPS * self.period_s, own.place or duty.place
         if abs(here - self._told) > MOVED_CELLS:
             self._told, self._words = here, 0
         is_telling = not own.vouches or self._words < FIRST_WORDS or self._words % TELLING_WORDS == 0
