@@ -64,6 +64,12 @@ def test_ground_is_closed_from_a_word_that_names_missing_news_until_that_comes(d
     assert [is_closed(desk, 1300.0, each) for each in sent] == [False, True, True, False]
 
 
+@pytest.mark.parametrize("is_sweep", [True, False], ids=["sweep", "flare"])
+def test_a_later_bit_takes_back_a_sweeps_label_but_not_a_flares(desk, is_sweep):
+    assert is_closed(desk, 1200.0, *desk.standing(600.0), desk.swept(1200.0, Label(1024), is_sweep))
+    assert is_closed(desk, 1800.0, desk.swept(1800.0, Label())) != is_sweep
+
+
 def test_a_standing_that_names_a_reading_counts_only_once_that_has_come(desk):
     sent = desk.standing(900.0, Item(READINGS[0].t_s, B, READ, True))[0], parcel(READINGS[:1])
     assert [is_closed(desk, 1000.0, each) for each in sent] == [True, False]

@@ -35,7 +35,12 @@ class News:
         rows = np.arange(np.searchsorted(self._t_s, t_s, side="right"))
         newest, bits, stake = self._newest(rows), *self._bits(rows, t_s)
         told_s, made_s = (np.append(each, -np.inf)[newest] for each in (self._t_s, self._made_s))
-        is_whole, needed_s = np.append(self._is_complete, False)[newest], self._latest(stake, bits.since_s)
+        swept_s = self._latest(stake[bits.is_sweep], bits.t_s[bits.is_sweep])
+        counts = ~bits.is_sweep | (bits.t_s == swept_s[stake])  # a flare may have overtaken an older bit
+        is_whole, needed_s = (
+            np.append(self._is_complete, False)[newest],
+            self._latest(stake[counts], bits.since_s[counts]),
+        )
         is_vouching = bits.is_sweep & (bits.t_s <= told_s[stake] + KEPT_S)
         word_s = np.maximum(self._latest(stake[is_vouching], bits.t_s[is_vouching]), made_s)
         is_swept = is_whole & (told_s >= needed_s) & (word_s >= t_s - self._lease_s)
