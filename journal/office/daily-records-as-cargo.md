@@ -42,7 +42,7 @@ The changes of the second row were made together, so their parts are not known. 
 - **Receipts took all the gateway's bytes.** Each was repeated until the next stake was heard passing it on, and that stake sent urgent parcels first. Standings were then repeated for want of their receipts, which made more urgent parcels.
   In a real sim of 2,000 stakes, only 13 had got a record through after ten hours. Receipts now go first, take five bytes in place of eight, and are answered.
 - **A bug that looked like a limit.** The carrier withdrew its demand before it asked the budget for its limit, so it never had its guaranteed share. Half of 200 stakes on batteries needed 160 minutes for their first standing. With that and the next point, they needed 67.
-- **Doubled parcels.** Parents change at each call, and a repeat went to the new one though the old might hold it. It now goes to the old one, and a parcel that has lately come another way is dropped.
+- **Doubled parcels.** Parents change at each call, and a repeat went to the new one though the old might hold it. It now goes to the old one. At first I also dropped a parcel that had lately come another way, which lost some: see below.
 
 In a real sim of 100 stakes that were made to send 3,000 records a day, all arrived, with one doubled in 800.
 
@@ -53,8 +53,17 @@ The find's script, with 60 stakes and hourly rounds for six days, gives **100%**
 
 ## A restored office
 
-It lacked one stake's readings a day later in three draws of eight. An audit had no receipt unless the office lacked something, and was not repeated. So the loss of it, or of its answer, at any of several steps cost six hours, and the stake could not tell that from all being well.
-That is my reading of the design, and I did not trace a draw. Each audit now gets a receipt of one of two kinds, and is repeated until then. The first count rides in the record, for five bytes. RESTORED
+It lacked one stake's readings a day later in three draws of eight. **My first guess was wrong.** An audit had no receipt unless the office lacked something, so I blamed lost audits.
+Each now gets a receipt of one of two kinds, and the first count rides in the record for five bytes. Four draws of eight still missed.
+
+A trace of each stake's parcels showed the cause. The reading lay in an earlier parcel that had been lost, so the stake took it to be on its way. The wait for that receipt was 150 rounds, which was 25 hours in this survey.
+
+| change, each on top of the last | draws of eight that miss |
+| --- | --- |
+| A parcel counts as lost two trips after a later one has its receipt, as in TCP's RACK. A receipt whose tries all failed always waits for its stake to be heard again | 1 |
+| Relays had dropped that repeat as a double for 100 rounds, and so too a parcel that came round a ring when the way turned. They now drop it only from the same sender, and for 100 minutes | **0** |
+
+The second change lets some doubles through: 1,630 parcels in the benchmark's first day, where there were 1,390.
 
 ## Batteries
 
