@@ -89,8 +89,10 @@ def test_the_office_names_the_batteries_that_are_low(tmp_path):
     assert {row["stake"] for row in rows_of(run / "office", "batteries")} == {f"s{row}" for row in range(6)}
     own, told = (json.loads(icestake("status", each, "--json").output) for each in (run, run / "office"))
     assert told["batteries"] == own["batteries"] and len(own["batteries"]["low"]) == 6
+    newest = {row["stake"]: row for row in sorted(rows_of(run / "office", "batteries"), key=lambda row: row["t_s"])}
     for true, heard in zip(own["stakes"], told["stakes"], strict=True):
-        assert true["mw"] < heard["mw"] < 3 * true["mw"]  # its last word was soon after the cold start
+        drawn_mwh, hours = 2000 * (1 - newest[true["id"]]["charge"]), newest[true["id"]]["t_s"] / 3600
+        assert 0 < drawn_mwh <= 4 * true["mw"] and heard["mw"] == pytest.approx(drawn_mwh / hours)
     assert "6 batteries have under 7 days left: s" in icestake("upkeep", run / "office").output
     assert icestake("briefing", run / "office", "--out", tmp_path / "day").exit_code == 0
     assert "battery will be flat" in (tmp_path / "day" / "briefing.html").read_text()
