@@ -52,7 +52,7 @@ class Area:
         return is_carried | (np.abs(self.cells - place) <= RANGE_CELLS)
 
 
-area_of = lru_cache(maxsize=16)(Area)
+area_of = lru_cache(maxsize=32)(Area)
 
 
 def _project(places: np.ndarray, start: complex, end: complex) -> tuple[np.ndarray, np.ndarray]:

@@ -15,7 +15,7 @@ from icestake.stake.sweep.runs import split_varint, varint
 from icestake.stake.sweep.timing import Sweep
 
 # journal/handhelds/bookings-and-sweeps.md has the measurements behind these.
-TOPIC = Topic(wire.BOOKING, life_rounds=120, sendings=0, most_held=6, repeats=1, priority=Priority.ALERT)
+TOPIC = Topic(wire.BOOKING, life_rounds=120, sendings=0, most_held=16, repeats=1, priority=Priority.ALERT)
 CELLS_A_ROUND = 13.0  # a sweep's speed
 WORD_BYTES, SWEEP_SHARE = 30, 0.38  # a usual word, for which that share of a stake's budget must pay in each period
 DISC_ROUNDS = 50  # a disc's booking lasts so long

@@ -23,7 +23,7 @@ RADIUS_M, MOST_RADIUS_M = 500.0, 2000.0
 FLOOD_CELLS_A_ROUND = 15.0  # a booking's speed, as measured on batteries whose frames collide
 RENEWAL_ROUNDS = 23  # of a disc, so that one may be lost
 REBOOKING_ROUNDS = 3  # between two bookings, at least. A team that is so far off its times books again
-WORDLESS_SWEEPS = 6  # so does one whose booking was heard, and has brought no word for so many
+WORDLESS_SWEEPS = 6  # so does one whose booking was heard, and has brought no word for so many, and then twice as many
 SILENT_ROUNDS = 12  # over a heartbeat
 LEG_ROUNDS = 60  # that a leg may take
 EARLY_ROUNDS = 10  # a route is booked at most so much sooner than it need be. Until then the team has a disc
@@ -72,6 +72,7 @@ class Handheld:
         self._now_s, self._ready_s = now_s, math.inf
         self._heard_s = self._word_s = self._sent_s = -math.inf  # any stake; a word of its booking; that booking
         self._tries, self._is_answered = 0, False
+        self._vain = 0  # bookings running that have brought no word
 
     def book_disc(self, radius_m: float = RADIUS_M) -> None:
         """Round wherever the handheld is, in place of what was booked."""
@@ -168,7 +169,9 @@ class Handheld:
             return
         if route and len(route.ahead) * STEP_CELLS <= 1:
             route = self._route = None
-        is_wordless = min(age * self._round_s, self._now_s - self._word_s) > WORDLESS_SWEEPS * self._period_s
+        wordless_s = WORDLESS_SWEEPS * 2 ** min(self._vain, 2) * self._period_s
+        is_wordless = min(age * self._round_s, self._now_s - self._word_s) > wordless_s
+        self._vain = (self._vain + is_wordless) * (self._word_s < self._now_s - wordless_s) * (age < math.inf)
         is_due = is_wordless or not 0 <= age < math.inf
         is_soon = route and self._now_s >= self._leave_s - self._lead_s(route) - EARLY_ROUNDS * self._round_s
         if route and not route.is_left and (is_soon or route.done > RANGE_CELLS):

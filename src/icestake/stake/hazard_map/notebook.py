@@ -29,7 +29,7 @@ from icestake.stake.model import Model
 NEWS_ROUNDS, HOPS_A_ROUND, MOST_NEWS_ROUNDS = 2, 2, 15
 SPARE_ROUNDS = 1 / 8  # of that, for the differences between stakes' times
 KEPT_SWEEPS = 16  # a mark other than a crevasse is forgotten after so many
-MOST_AREAS = 8
+MOST_AREAS = 16
 MOST_DRIFT_CELLS = int(2 * RANGE_CELLS)
 BRIDGE_CELLS = 8  # two ranges: over twice the longest hole that was measured in the bar of a slipping crack
 EDGE_CELLS = 2  # the outermost link has the fewest others beside it, so it is found last

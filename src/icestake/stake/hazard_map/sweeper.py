@@ -22,6 +22,7 @@ MOST_BYTES = 128  # of a word's frame, since a longer one would often collide
 SAVED_WORDS, SAVING_SWEEPS = 4, 12  # its share is held back for so many, from so long before its duty
 KEPT_WORDS = 0.5, 2.0  # in a corridor, and in a disc, which lasts: it shortens its words so as to keep so many in hand
 SHORT_BYTES = 8  # less than a usual word
+MOST_DUTIES = 3  # at once. More would leave bytes for no whole sweep
 EARLY_ROUNDS = 3  # by which a handheld's clock may lead
 FIRST_WORDS, TELLING_WORDS = 3, 8  # its place goes in its first few words and then in one of so many; so does a report
 MOVED_CELLS = 0.1  # after which it begins again
@@ -104,12 +105,19 @@ class Sweeper:
                 duty.move_to(place)
         shifts = {booking: self._shift(booking) for booking in self.flood}
         self._shifts, old, self.duties = {each: shifts[each] for each in shifts.keys() & self._shifts}, self.duties, {}
-        for booking, shift in shifts.items():
-            if shift.first_s <= soon_s < shift.last_s:
-                duty = old.get(name := booking.area.name) or Duty(booking, self._place or 0j, self._model)
+        for booking, shift in sorted(shifts.items(), key=lambda each: self._rank(each[0])):
+            name = booking.area.name
+            if shift.first_s <= soon_s < shift.last_s and (len(self.duties) < MOST_DUTIES or name in self.duties):
+                duty = old.get(name) or Duty(booking, self._place or 0j, self._model)
                 is_needed = now_s >= shift.carrying_s or (name in self.duties and self.duties[name].passes_on)
                 self.duties[name], duty.passes_on = duty, is_needed and not self._neighbours.listens
+        self._agenda.is_passing = any(each.speed and shift.last_s > now_s for each, shift in shifts.items())
         return min([each.first_s for each in shifts.values() if each.first_s > soon_s], default=math.inf)
+
+    def _rank(self, booking: Booking) -> tuple[bool, float, int]:
+        """Corridors come first, and then the nearest discs. So all the stakes on a word's way rank it alike."""
+        area = booking.area
+        return area.is_disc, abs(area.points[0] - (self._place or 0j)) * area.is_disc, area.name
 
     def _say(self, now_s: float, duty: Duty, is_unproven: bool, is_startled: bool) -> bool:
         own, around, mesh_s = self._own, self._vicinity, self._agenda.mesh_s
@@ -132,8 +140,7 @@ class Sweeper:
         return self._sender.send(frames.SWEPT, body.pack(), Priority.WORD, duty.area.name)
 
     def _room(self, duty: Duty) -> int:
-        """For a body. A sweep needs all its stakes, so all serve their bookings in one order, corridors first."""
-        order = sorted(self.duties.values(), key=lambda each: (each.area.is_disc, each.area.name))
-        spare = self._sender.spare(Priority.WORD) - order.index(duty) * self._usual_bytes
+        """For a body. It leaves a word's bytes for each duty that ranks higher."""
+        spare = self._sender.spare(Priority.WORD) - list(self.duties.values()).index(duty) * self._usual_bytes
         wanted = spare - KEPT_WORDS[duty.area.is_disc] * self._usual_bytes
         return self._sender.room(Priority.WORD, min(spare, max(wanted, self._usual_bytes - SHORT_BYTES), MOST_BYTES))

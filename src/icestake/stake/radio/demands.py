@@ -61,6 +61,7 @@ class Agenda:
         self.demands: dict[str, Demand] = {}
         self.sizes = [0 for _ in Priority]  # their sums
         self.meetings: dict[str, Meeting] = {}
+        self.is_passing = False  # a team is about to drive by, which takes only minutes
         self.is_hauling = False  # urgent cargo has piled up here, as it does near a gateway
         self.mesh_s = 0.0  # the time of this wake. It is the survey's, unless stakes take turns or have windows
         self.ticks: Ticks | None = None  # None: the neighbours listen throughout

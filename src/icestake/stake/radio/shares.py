@@ -14,7 +14,7 @@ from icestake.stake.radio.demands import Agenda, Priority
 
 
 class Service(IntEnum):
-    """Their reserves are filled in this order, but the map's comes straight after that of the uplink's alarms."""
+    """Their reserves are filled in this order, but the map's comes before the uplink's for routine cargo."""
 
     SURVEY = 0  # localization and readings
     UPLINK = 1  # to and from the gateways
@@ -89,8 +89,10 @@ class Shares:
         credits, wanted = self._credits, self._wanted
         survey = min(credits[Service.SURVEY], wanted[Service.SURVEY], level)
         uplink = min(credits[Service.UPLINK], wanted[Service.UPLINK], level - survey)
-        alarms = min(uplink, self._above[Priority.ALERT][Service.UPLINK])
-        words = min(credits[Service.MAP], wanted[Service.MAP], level - survey - alarms)
+        pressing = min(
+            uplink, self._above[Priority.ALERT if self._agenda.is_passing else Priority.BULK][Service.UPLINK]
+        )
+        words = min(credits[Service.MAP], wanted[Service.MAP], level - survey - pressing)
         reserves, free = (survey, min(uplink, level - survey - words), words), level - above[_NOBODY]
         for service, reserved in enumerate(reserves):
             free -= max(reserved, above[service]) if service != payer else 0.0
