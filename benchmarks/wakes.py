@@ -34,7 +34,7 @@ HARDWARE: dict[str, Any] = {"power": {}, "radio": {"collisions": True, "clock_dr
 SEASON_MW = 80_000 / (120 * 24)
 
 
-def ground(name: str, seed: int, first: int, rounds: int) -> Survey:
+def ground(name: str, seed: int, first: int, rounds: int, gateways: int = 1) -> Survey:
     layout = Layout(100, 4, seed, speed_m_per_day=1.9)
     if name == "crowd":
         layout = replace(layout, stakes=120, clusters=(80,), cluster_neighbours=50)
@@ -49,7 +49,7 @@ def ground(name: str, seed: int, first: int, rounds: int) -> Survey:
         storm = {"kind": "silence", "select": {"ids": [stakes.ids[row] for row in stormy]}}
         storm["duration_s"] = (rounds - first) // 2 * ROUND_S  # type: ignore[assignment]
         made.settings["fault"] = [each | {"start_s": first * ROUND_S} for each in (death, storm)]
-    return replace(made, stakes=replace(stakes, gateway=np.isin(np.arange(len(stakes)), gateway)))
+    return replace(made, stakes=replace(stakes, gateway=np.isin(np.arange(len(stakes)), gateway[:gateways])))
 
 
 class Counted(Stake):
@@ -92,11 +92,11 @@ class Counted(Stake):
         return output
 
 
-def measure(job: tuple[str, int], first: int, rounds: int, make_stake: type[Counted] = Counted) -> str:
-    made, from_s = ground(*job, first, rounds), first * ROUND_S
+def measure(job: tuple[str, int], first: int, rounds: int, gateways: int = 1) -> str:
+    made, from_s = ground(*job, first, rounds, gateways), first * ROUND_S
     Counted.wakes, Counted.from_s = Counter(), from_s
     with tempfile.TemporaryDirectory() as folder, patch.object(energy, "LOG_EVERY_S", from_s):
-        run_sim(load_scenario(made.write(folder)), out := Path(folder) / "run", 1, make_stake=make_stake)
+        run_sim(load_scenario(made.write(folder)), out := Path(folder) / "run", 1, make_stake=Counted)
         report = check_runs(out, central=False)
         accounts = defaultdict(list)
         for row in pq.read_table(out / "energy", filters=[("t_s", ">=", from_s)]).sort_by("t_s").to_pylist():
@@ -128,12 +128,13 @@ def measure(job: tuple[str, int], first: int, rounds: int, make_stake: type[Coun
 @click.option("--seeds", type=parse_seeds, default="1-2", show_default=True)
 @click.option("--from", "first", type=click.IntRange(1), default=240, show_default=True)
 @click.option("--rounds", type=click.IntRange(2), default=420, show_default=True)
+@click.option("--gateway/--no-gateway", default=True)
 @click.option("--jobs", type=click.IntRange(1), default=4, show_default=True)
-def main(names: list[str], seeds: list[int], first: int, rounds: int, jobs: int) -> None:
+def main(names: list[str], seeds: list[int], first: int, rounds: int, gateway: bool, jobs: int) -> None:
     if rounds <= first:
         raise click.UsageError("--rounds must be more than --from")
     runs = [(name, seed) for name in names or ["plain"] for seed in seeds]
-    for lines in in_parallel(partial(measure, first=first, rounds=rounds), runs, jobs):
+    for lines in in_parallel(partial(measure, first=first, rounds=rounds, gateways=int(gateway)), runs, jobs):
         click.echo(lines)
 
 
