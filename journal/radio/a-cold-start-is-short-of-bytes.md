@@ -34,6 +34,20 @@ A redraw moves these shares by up to 0.05. A stake makes about as many exchanges
 
 **A first version** let all those readings fall due in round 60. Steps round a net then fell from 0.63 a round to 0.09, for ten rounds. Each link now waits for 60 to 120.
 
+## A district
+
+`field-district` (seed 1) on batteries, for 105 calm rounds. Both runs have [the net's changes](a-net-on-batteries.md), and other parts of the stake changed between them too.
+
+| | open share | plain ground usable in rounds 20; 30; 45 | rounds lost: plain; rims; nets | stakes that raised `cut` |
+| --- | --- | --- | --- | --- |
+| before both changes | 0.623 | 0.42; 0.52; 0.85 | 31; 39; 63 | 10 |
+| after | 0.716 | 0.66; 0.85; 0.93 | 24; 27; 49 | 5 |
+
+On mains, before readings were retold at once, the same ground had lost 25, 27 and 52 of 120. So batteries and the retelling now cost nothing against that run, but nor is the start quicker.
+
+For the full survey this **suggests** 52 rounds lost of 480, or an open share of 0.89: 26 in the first 105, 6 on calm ground later, 7 on the ridge and 13 in the storm. The last two are from earlier runs.
+The target of 0.92 allows 38.
+
 ## What is left
 
 The first place still comes in round 17, which is 0.035 of an eight-hour survey's open share. Lists are whole by round 8, and baselines then cross about one hop a round.

@@ -91,6 +91,7 @@ def test_one_broken_link_and_news_of_a_moved_group_close_the_ground_without_a_re
     net._range_m = lambda a, b: ranges_m(a, b) + 30.0 * ({a, b} == {"3,3", "3,4"})
     monitor = net.stakes["3,3"].life.displacement
     monitor._unchecked = True
+    net.stakes["3,3"].neighbours.peers[address("3,4")].asked_s = 0.0  # a check skips a link that was just ranged
     assert net.run(8).is_open("3,2") and monitor._broken_m
     net.stakes["3,0"].life.displacement._news.flood.take(Notice(NEWS, NEWS_HOPS))
     assert not any(map(net.run(6).is_open, ("3,3", "3,2"))) and lives(net) == before
