@@ -10,10 +10,12 @@ from hypothesis import strategies as st
 
 from icestake.stake.hazard_map import booking
 from icestake.stake.hazard_map.area import AHEAD_CELLS, Area
+from icestake.stake.hazard_map.bearings import Bearings
 from icestake.stake.hazard_map.booking import PARTS, Booking, Shift, bookings_in, sweep_of
 from icestake.stake.hazard_map.itinerary import Itinerary
 from icestake.stake.model import model_of
 from icestake.stake.ports import DataSheet, RadioSheet
+from icestake.storage.memory import MemoryDisk
 
 BOX = (-1e4, -1e4, 1e4, 1e4)
 MODEL = model_of(DataSheet(), BOX, 60.0)
@@ -76,3 +78,8 @@ def test_a_winding_route_is_booked_in_legs_that_stay_beside_it():
     assert len(points) <= booking.MOST_POINTS and end > 100
     passed = np.array([each for each in places if each.real < points[-1].real])
     assert Area(points, 4).locate(passed)[1].max() < 1.5
+
+
+def test_a_neighbours_stored_place_outlasts_a_change_of_range():
+    Bearings(disk := MemoryDisk("s0"), 20.0, False).keep({7: (3j, 0.25)}, {7})
+    assert Bearings(disk, 15.0, False).disc(7)[0] == 4j

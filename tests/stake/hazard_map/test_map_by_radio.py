@@ -126,6 +126,16 @@ def test_a_far_patch_that_restarts_is_off_the_map_in_time_and_stays_off(tmp_path
     assert_safe(bench)
 
 
+@pytest.mark.parametrize("kind", ["silence", "partition"])
+def test_a_handheld_is_safe_when_an_outage_hides_restarts_and_most_frames_are_lost(tmp_path, kind):
+    faults = [fault(kind, 70.5, 0, range(7, 14)), fault("crash", 70.5, 0.02, range(7, 14))]
+    bench = Bench(
+        tmp_path, 14, ROWS, 80, WEST, lost_after_a_restart, fault=faults, radio={"loss": 0.5, "edge_loss": 0.6}
+    )
+    judged = assert_safe(bench)
+    assert judged["unsafe"] == 0 < judged["awaiting_news"]
+
+
 @pytest.mark.parametrize("cells", [[(14, 5)], [(14, 5), (15, 5)]])
 def test_one_or_two_stakes_that_restart_close_only_their_own_ground(tmp_path, cells):
     crash = fault("crash", 66, 1, EAST) | {"select": {"ids": [f"s{column * ROWS + row}" for column, row in cells]}}
@@ -206,6 +216,15 @@ def test_a_team_at_30_km_an_hour_sees_its_way_ahead_beside_two_that_stand(tmp_pa
         ahead = shapely.LineString([(row["x"], row["y"]), (min(row["x"] + 500, place(23, 4)[0]), row["y"])])
         assert shapely.from_wkb(row["clear"]).intersection(ahead).length > 0.9 * ahead.length
     assert len(rows) > 6 and shows(bench, "one", 69, range(4, 17)) and shows(bench, "two", 69, range(8, 21))
+    assert_safe(bench)
+
+
+def test_each_of_many_handhelds_is_shown_the_ground_that_is_nearest_to_it(tmp_path):
+    cells = [(column, row) for column in (2, 6, 10) for row in (2, 7)]
+    bench = Bench(tmp_path, 13, ROWS, 72, {str(cell): (cell, 55) for cell in cells}, radius_m=500.0)
+    for column, row in cells:
+        beside = {(column + across, row + up) for across in (-1, 0, 1) for up in (-1, 0, 1)}
+        assert np.mean([len(bench.on(str((column, row)), number) & beside) for number in range(66, 72)]) > 7
     assert_safe(bench)
 
 

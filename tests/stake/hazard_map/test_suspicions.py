@@ -1,5 +1,6 @@
 """Two ends of a link that suspect it at different times, or cannot hear each other."""
 
+import pytest
 import shapely
 
 from icestake.stake.hazard_map.vicinity import VOUCHES, standing
@@ -40,3 +41,14 @@ def test_a_neighbour_bars_a_link_whose_ends_agree_and_raise_no_alarm(tmp_path, m
     bench = Bench(tmp_path, 7, 4, 70, {"team": ((0, 1), 0)})
     assert bench.shown("team", 69, "hazards").covers(shapely.LineString([place(2, 1), place(2, 2)]))
     assert bench.on("team", 69)
+
+
+@pytest.mark.parametrize("is_open", [True, False])
+def test_a_stake_bars_the_triangle_that_it_makes_with_an_open_link(tmp_path, monkeypatch, is_open):
+    """The link joins the stakes at (2, 1) and (2, 2), and the one at (3, 2) makes a triangle with it."""
+    near, far = (address(each) & TAG for each in ("s9", "s10"))
+    monkeypatch.setattr(CrackWatch, "gaps", lambda self, _: gap(far, 4000) * (is_open and self._tag == near))
+    monkeypatch.setattr(CrackWatch, "has_gaps", property(lambda self: self._tag == near))
+    bench = Bench(tmp_path, 7, 4, 70, {"team": ((0, 1), 60)})
+    triangle = shapely.Polygon([place(2, 1), place(2, 2), place(3, 2)])
+    assert bench.shown("team", 69, "hazards").covers(triangle) == is_open and bench.on("team", 69)

@@ -60,6 +60,19 @@ def test_the_others_have_what_a_busy_survey_may_not_claim():
     assert totals[Service.UPLINK] > 0.09 * 140 and totals[Service.MAP] > 0.1 * 140
 
 
+@pytest.mark.parametrize("is_passing", [True, False])
+def test_only_a_team_that_drives_by_comes_before_the_offices_reports(is_passing):
+    budget = Budget(RadioSheet(), 60.0, START_S)
+    for priority in Priority.WORD, Priority.REPORT:
+        budget.agenda.post_bytes(priority, 100)
+    budget.agenda.is_passing = is_passing
+    for number in range(1, 30):
+        budget.refill(START_S + 60 * number)
+        budget.spend(budget.available)
+    budget.spend(100, Priority.RECANT)
+    assert (budget.limit(Priority.WORD) > 90, budget.limit(Priority.REPORT) > 90) == (is_passing, not is_passing)
+
+
 def test_the_others_have_all_that_an_idle_survey_leaves():
     assert sum(contest(RadioSheet(), 8, 0, False, 1).values()) > 0.98 * 140
 
