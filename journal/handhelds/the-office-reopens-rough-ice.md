@@ -21,7 +21,7 @@ The *rest* is what an even strain leaves of a link's change, and the *gain* is h
 | 0.3, 0.15, 0.2 | 0, 9 | 0, 8 | 1, 12 | 34, 85% | 66, 89% |
 
 **Nine gaps in fields stayed at every limit.** I had taken them for even strain. Their clear parts lay at the survey's edge or in its holes, where no link near by had changed or there was none at all. A handheld draws nothing there, and the benchmark now leaves out what lies in no triangle of links.
-The other five did fit an even strain. So ice that has gained 0.8 m in a lane is doubted too, however evenly, as it is on the central map.
+The other five did fit an even strain. So ice that has gained 0.8 m in a lane is doubted too, however evenly, as it is on the central map. A gap of 0.55 m is not always doubted by each stake beside it, and one of 0.7 m was in all eight trials.
 
 A link's first sure range has an error of 13 cm, so a limit of 0.4 m from it would doubt calm ice in its first hours. That limit is counted from the mean of the first 20 results, and 0.8 m from the first range stays beside it.
 Steps of under 0.6 m now count as creep, since no other rule answers for them.
@@ -30,11 +30,22 @@ On fresh seeds (`python -m benchmarks.gaps.by_radio --seed 11 --seeds 2 --width 
 
 ## What the file says
 
-It has the office's clear ground, and for each stake the time since which over half of its links have been read. A doubted cell is shown if it lies wholly in that ground, by more than the ice can have moved, and all stakes within 0.75 ranges were read late enough.
+It has the office's clear ground, and for each stake the time since which over half of its links have been read. Doubted ground is shown where it lies in that ground, by more than the ice can have moved, and all usable stakes within 0.75 ranges were read late enough.
 
 - **Four days.** A crack that escapes the stakes' alarms opens by about 15 cm a day at most, so it gains 0.6 m in that time. The time is of the readings and not of the file, since a gateway can be days behind.
 - **After the wipe.** My first design had one kind of doubt. A file from yesterday would then have reopened a district that was wiped this morning as its gap opened. So a word carries the time of its latest wipe.
   Withholding a wiped district for four days would have needed no byte on the air, but would close every fleet whose crew forgot `--planted` for as long.
+
+I took every cell of a staged Aletsch season on day 30 to be doubted, and gave it that day's file (`python -m benchmarks.gaps.reopened --seed 11`, with the Aletsch as `--data`). The office showed 70% of the ice.
+
+| the handheld shows | of the ice |
+| --- | --- |
+| only cells that lie wholly in the office's ground | 24% |
+| the parts of cells that do | 33% |
+| **and only usable stakes need recent readings** | 70%, all that the office does |
+
+I had expected the cells to be the main loss. It was the dead stakes, whose links are never read again, and each closed 1.4 ha. None of 33 gaps in fields had a clear part under the first rule. The last shows no more than the office, by construction.
+On that piece the office itself shows only 20% by day 60 and 4% by day 119, so late in a season its map is now the limit.
 
 ## What is left of R36
 
