@@ -3,6 +3,9 @@
 **Problem.** `six-neighbours` opened about 0.4 against a target of 0.50, and `random-receivers` 0.52 against 0.75. I expected the named causes to show a finding that closes sound ground, and that a tighter model could replace.
 They did not, and nothing here changed the stake.
 
+**One of the two was no miss.** That 0.52 was of the first 40 rounds of one seed. Over its whole 90 rounds, `random-receivers` opens 0.80, 0.93 and 0.90 on seeds 1 to 3, with needs of at most 0.72.
+`six-neighbours` opens 0.51, 0.37 and 0.32, so it still misses. Its third seed was run before [the deletions](which-guards-protect-something.md), and the other five runs after.
+
 ## Where the ground goes
 
 I logged each stake's findings beside its true error. This is `six-neighbours`, seed 3, which opens 0.32 with a need of 0.47.

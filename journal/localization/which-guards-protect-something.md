@@ -27,7 +27,7 @@ One safe run proves little. Most faults came once in 20 to 300 draws, and their 
 
 | rule | lines | built for | what covers that now | without it |
 | --- | --- | --- | --- | --- |
-| The solved hinge, with its relisting and its sign of an obstacle | 390 | a spur's turn at its neck | Every pose now allows 25 mrad for an unseen obstacle. The solve took the error from 25 to 23. | No stake of 120 spurs is outside its region, with it or without. Of those, 100 had an obstacle of 3 to 18 m. **Lobes are 22% longer.** |
+| The solved hinge, with its relisting and its sign of an obstacle | 390 | a spur's turn at its neck | Every pose now allows 25 mrad for an unseen obstacle. The solve took the error from 25 to 23. | No stake of 120 spurs is outside its region, with it or without. Of those, 100 had an obstacle of 3 to 18 m. **Their lobes are 22% longer.** On four seeds of `ridge-small` they change by −5 to 13%, and the true side wins as soon. |
 | Echoes after a leap | 35 | baselines to a replanted receiver that count to infinity | A leap makes stakes wary, and the hold-down then refuses such roads. | Ten fresh replanted pairs score the same, and the case's ten hold. |
 | The wait for a restarted peer's companions | 20 | a corner that is replanted while off | Links that no range has checked since a restart leave the list. | Thirty fresh corners hold. Five of them were paired, and mislead exactly as much. |
 
@@ -73,6 +73,14 @@ Such a stake now withholds its place too, unless its own anchors confirm it. Tha
 | a patch's doubt between rival suspects | 20,000 patches | 55 are over 6 deviations out, and 73 | The search for rival layouts does not quite cover it. |
 
 `tilt`, `neck`, `obstacle`, `unexcluded`, `dispute`, `adrift`, the muting of claims and the lead of a tie point were not switched off. Their own entries have runs without them. No rule was tried over a whole campaign or the whole hostile board.
+
+## Afterwards
+
+Eight fresh campaigns (77001 to 77008) kept `honest`, `budget` and `durable`, with needs of at most 0.71. Seed 77006 missed `recovery`, and it and 77007 each had three misleading stake-rounds. I did not trace those, or run them before the deletions.
+Seed 77005 broke `widening`, and holds since [a slow timer](../faults/a-last-row-on-fast-ice.md#a-slow-timer) is allowed for.
+
+In that second run it opened 0.76, where the first had 0.94, and the causes showed why at once: 60% of the stakes named `moved`. A radio that read 5.3 m long came right during an outage of ranging, and three of its neighbours each took that one link for a move of their group.
+Their warnings, and the doubt of stakes that a partition and a pause had set adrift, kept the ground closed for an hour. Many other changes lay between the two runs, and I did not find whether one of them or a redraw lets it happen. It is a known issue.
 
 ## What this means for the stake's size
 
