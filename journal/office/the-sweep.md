@@ -35,7 +35,7 @@ The survey used 6,000 to 7,000 bytes an hour in them, where the model had allowe
 
 - **The largest gain was a bug.** A share reserves only what is demanded. Both the word and the cargo withdrew their demands just before they asked what they might spend, so they got only what a busy survey left.
   I first blamed parents and repeats, and tuned those for nothing. The trace that showed it was of one stake that had 89 bytes reserved for 25 minutes, and never sent 85.
-- **Keeping a distance from call to call was wrong.** It was meant to stop cargo from wandering. After a storm, 60 of 480 stakes went on taking each other for parents, and none of their bits arrived in its second hour. A distance now rests on the newest call alone.
+- **Keeping a distance from call to call was wrong.** It was meant to stop cargo from wandering. After a storm, 60 of 480 stakes went on taking each other for parents, and none of their bits arrived in its second hour. A distance now rests on the newest call alone, and that storm's alarms known within an hour rose from 69% to 100%.
 - **Stakes beside the gateway passed cargo round among themselves.** After three lost answers they fell back on their companions, which always answered, and never tried the gateway again. As few as 6 parcels arrived in half an hour. A parcel now steps aside only once.
 - **Most bits are lost on the last hop,** which has one listener: 0.84 arrived from one hop, and 0.85 to 0.91 from two to ten.
 - **A paused gateway dated an old sweep anew,** which kept dead stakes clear for another lease. It now dates a sweep by its planned end.
@@ -45,8 +45,11 @@ Calls count hops, where the model had metres, since most neighbours that a stake
 
 With hourly rounds, 60 stakes and six days, the office now has 100% of the readings that are a day old, where it had 67%. It shows 92.6% of the stakes as usable, against 92.7% in the full record.
 
+The finished design's figures are in [the manual](../../docs/office.md#measured). In the shorter runs, the median stake spent about 360 bytes an hour on words and 60 on calls, and the rest on cargo.
+Nothing here was run with 2,000 stakes a gateway.
+
 ## What is left
 
 Bits and alarms meet their targets on these grounds, but **standings do not arrive fast enough while the survey is busy.** About ten stakes beside a gateway each have 2,000 to 3,000 bytes an hour for cargo, after their words and answers. That passes 200 to 500 parcels an hour.
-On 600 stakes of fast ice, half of the first standings took 100 minutes, and 119 on `frostmark-field`'s radio, where the office had 0.21 of the clear ground. By that rate 2,000 stakes need four to ten hours.
+On 600 stakes of fast ice, half of the first standings took 89 minutes, and 119 on `frostmark-field`'s radio, where the office had 0.21 of the clear ground. By that rate 2,000 stakes need four to ten hours.
 Things to try are a first standing of about ten bytes against the waypoint, no receipts for standings, and a call that names the stakes whose standings the office lacks. The last would also spare a restored office its day.
