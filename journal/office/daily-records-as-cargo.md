@@ -44,6 +44,12 @@ The changes of the second row were made together, so their parts are not known. 
 - **A bug that looked like a limit.** The carrier withdrew its demand before it asked the budget for its limit, so it never had its guaranteed share. Half of 200 stakes on batteries needed 160 minutes for their first standing. With that and the next point, they needed 67.
 - **Doubled parcels.** Parents change at each call, and a repeat went to the new one though the old might hold it. It now goes to the old one. At first I also dropped a parcel that had lately come another way, which lost some: see below.
 
+**As built,** a run of seven days brought 99.9% or more of each of the first six days' readings. The first two days' backlog is gone by the third, when 170,000 bytes a day reach the gateway, half of what it took on the second.
+Then half the readings take 12 hours and 98% take 26, nearly all of it in waiting for their record. A stake spends about 150 bytes an hour on cargo, and a neighbour of the gateway 1,250.
+A run with the 6,000 bytes of fast ice did not finish in its ten minutes. Its gateway's neighbours have about half the bytes, so I expect it to fall behind.
+
+**A whole sim of 2,000 stakes takes over an hour of four cores for three days, so it ran for only eight hours.** By then 3,000 standings and 288 stakes' records were in, at 10,000 to 14,000 bytes an hour after the second. The benchmark's first day has 11,000.
+
 In a real sim of 100 stakes that were made to send 3,000 records a day, all arrived, with one doubled in 800.
 
 ## Long rounds

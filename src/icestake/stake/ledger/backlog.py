@@ -120,7 +120,8 @@ class Load:
         self.saving = self.pressed or self.queued or queue_rounds > SAVING_ROUNDS
         hushed = self.jammed and (self.pressed or now_s < self._senders.refilling_s + self._hush_s)
         since_s = now_s - max(self._senders.newest_boot_s, self._booted_s)
-        self.is_eased = hushed and self._means.is_brisk and not self.pressed and since_s > EASED_ROUNDS * self._round_s
+        is_late = EASED_ROUNDS * self._round_s < since_s < math.inf  # one that saw no restart cannot tell
+        self.is_eased = hushed and self._means.is_brisk and not self.pressed and is_late
         hushed &= self.is_listener or not self.is_eased
         if hushed != self.hushed:
             self.hushed = hushed
