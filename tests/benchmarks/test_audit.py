@@ -26,7 +26,6 @@ from benchmarks.audit.truth import Truth
 from benchmarks.audit.widening import check_widening
 from icestake.record.check import check_runs
 from icestake.world.scenario import load_scenario
-from tests.open_bugs.marks import expect_failure
 from tests.stake.surveys.test_stake_in_the_sim import judged
 from tests.world.support import write
 
@@ -71,12 +70,11 @@ def test_the_median_error_stays_under_a_metre_beside_a_flat_battery(tmp_path):
     assert error_m < 1
 
 
-def test_it_agrees_with_the_check_on_flat_batteries_and_ages_that_err_old(tmp_path, monkeypatch, request):
+def test_it_agrees_with_the_check_on_flat_batteries_and_ages_that_err_old(tmp_path, monkeypatch):
     monkeypatch.setenv("PATH", str(Path(sys.executable).parent), prepend=os.pathsep)
     scenario, run = with_flat_batteries(tmp_path), tmp_path / "run"
     subprocess.run(["icestake", "run", scenario, "--out", run, "--engine", "sim"], check=True, capture_output=True)
     judge(scenario, [run], None, None, found := Findings())
-    missed = found.counts.pop("recovery.recovery", 0)
     assert not found.counts
     read_faults(record := Record([run], Truth(scenario)), None, found)
     assert any(fault.is_endless for fault in record.truth.faults) and (record.columns["age_s"] > record.t_s).any()
@@ -84,10 +82,8 @@ def test_it_agrees_with_the_check_on_flat_batteries_and_ages_that_err_old(tmp_pa
     check_form(record, found)
     assert list(found.counts) == ["record.age"]
     series = check_runs(run, central=False).series
-    assert missed <= 1 and series["coverage"][60:130].min() == 1 and series["median_error_m"][119] < 1.2
+    assert series["coverage"][60:130].min() == 1 and series["median_error_m"][119] < 1.2
     assert series["median_reach_m"][119:129].max() <= 1.25 * series["median_reach_m"][60:70].mean()
-    expect_failure(request, "the links that are left cannot show which of them is biased")
-    assert not missed
 
 
 @pytest.mark.parametrize(

@@ -200,7 +200,7 @@ def test_a_flat_stake_is_lost_for_good_and_leaves_no_gap_in_the_record(tmp_path)
     status = read_status([tmp_path / "run"])
     days = [0, pytest.approx((3.6e5 / status["stakes"][1]["mw"] - 3600) / 86400)]
     assert [each["battery_days"] for each in status["stakes"]] == days and 22 < status["stakes"][1]["mw"] < 45
-    assert "1 are FLAT; at their mean power so far, half have 0.1 days left" in describe(status)
+    assert "1 are FLAT; 1 have under 7 days left; at their mean power so far, half have 0.1 days" in describe(status)
 
 
 @pytest.mark.parametrize(
