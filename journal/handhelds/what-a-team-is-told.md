@@ -32,4 +32,5 @@ The test on real processes that asserted 40% of clear ground at one instant now 
 ## Many handhelds
 
 Four standing handhelds among 48 stakes each showed 6.3 to 7.0 ha, and one alone 6.8. Twenty among 200 stakes, under random faults, showed a median of 1.6% of the central map's ground (`python -m benchmarks.handhelds faults --stakes 200 --seeds 1301-1304`, at f8de519a). The editions had shown 41%.
-Each disc has a sweep of its own, and overlapping ones shared the bytes until none was whole. Two of those 80 handhelds showed a stake for two rounds after it was carried off, which `check` calls unsafe.
+Each disc has a sweep of its own, and overlapping ones shared the bytes until none was whole. Stakes now [serve their nearest discs first](bookings-and-sweeps.md), and this benchmark has not been run since.
+Two of those 80 handhelds showed a stake for two rounds after it was carried off, which `check` calls unsafe.
