@@ -4,10 +4,11 @@ import os
 import random
 import shutil
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
 from unittest import mock
 
+from icestake.engines.host.idempotency import store
 from icestake.storage import ack_log
 from icestake.storage.copies import LOGS
 
@@ -15,6 +16,7 @@ from icestake.storage.copies import LOGS
 class Disk:
     def __init__(self, folder: Path) -> None:
         self.folder, self.memory = folder / "data", folder / "memory"
+        self.lease_memory = folder / "lease"
         self.held: set[object] = set()  # the readings that are synced in its logs, and the winners in its votes
         self.ever_held: set[object] = set()
         self.backed_up: set[object] | None = None
@@ -44,6 +46,7 @@ class Disk:
             self.sync(fd)
         if not has_power:
             self.memory.unlink(missing_ok=True)
+            self.lease_memory.unlink(missing_ok=True)
 
     def wipe(self) -> None:
         shutil.rmtree(self.folder)
@@ -59,6 +62,15 @@ class Disk:
         shutil.rmtree(self.folder)
         shutil.copytree(self._backup, self.folder)
         self.held, self.may_lack_votes = set(self.backed_up), True
+
+    def roll_back(self) -> None:
+        """As to a snapshot of the whole disk, where even the files' times are as they were."""
+        self.restore()
+        if (seal := self.folder / store._SEAL_FILE).exists():
+            with closing(store._open(self.folder)) as db:
+                db.execute("UPDATE state SET seal = ? WHERE seal", (seal.stat().st_ctime_ns,))
+            for path in filter(Path.exists, store._files(self.folder)):
+                os.utime(path)
 
     def damage(self, draw: random.Random) -> None:
         """Turns a bit, or spoils a run of bytes, in one file."""

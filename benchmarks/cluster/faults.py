@@ -72,6 +72,33 @@ class Faults:
         world.settle()
         self._absent, self.counts["takeover"] = [], world.takeovers
 
+    def forget(self) -> None:
+        """After a takeover, a host goes back to an earlier disk, and is cut off with the machine that was ousted."""
+        world, draw = self._world, self._draw
+        world.settle()
+        world.has_clients = True
+        old, forgetful = draw.sample(world.members, 2)
+        others = [each for each in world.members if each not in (old, forgetful)]
+        behind = [old, *draw.sample(others, draw.randint(0, min(1, (len(world.members) - 3) // 2)))]
+        while len(world.spares) < len(behind) + 1:
+            world.list_spare()
+        forgetful.disk.back_up()
+        self._strike("cut", behind, math.inf, is_exact=True)
+        world.run(draw.uniform(12, 30))
+        lost = self._only_on([*behind, forgetful]) & forgetful.disk.held
+        if forgetful in world.members and not any(
+            type(each) is bytes or each in world.checker.released for each in lost
+        ):
+            is_traceless = draw.random() < 0.7
+            world.note(f"{forgetful} goes back to a {'snapshot' if is_traceless else 'copy'}, and joins {behind}")
+            forgetful.kill(1.0, has_power=draw.random() < 0.2)
+            forgetful.disk.roll_back() if is_traceless else forgetful.disk.restore()
+            self._wire.cuts = [Cut({each.address[:2] for each in (*behind, forgetful)}, math.inf)]
+            self.counts["forget"] += 1
+            world.run(draw.uniform(5, 30))
+        world.settle()
+        self.counts["takeover"] = world.takeovers
+
     def retire(self) -> None:
         world, gone = self._world, self._some_members()
         left = [each for each in world.members if each not in gone]

@@ -113,15 +113,17 @@ class Host:
         keepers = self.mirror.keepers() if machine.has_run else ()
         self.catch_up = CatchUp(network, keepers, self.mirror.owes, platform.clock)
         self.majority, places = Majority(network), Places(disk.folder, None, disk.memory)
-        self.mirror.is_in_touch, self.mirror.is_alive = self.majority.is_held, self.majority.is_alive
-        self.keys = Keys(network, places, not machine.has_run, platform.clock, self.majority.is_held)
+        self.mirror.is_in_touch, self.mirror.is_alive = self._is_in_touch, self.majority.is_alive
+        self.keys = Keys(network, places, not machine.has_run, platform.clock, self._is_in_touch)
         self._note_winners(disk)
         self._remember(self.mirror.logged())
         self.mirror.on_copy = self._remember
         self.membership = Membership(network, self.majority, self.keys, self.mirror.has_spread)
         self.lease = self.takeovers = None
         if machine.has_spares:
-            self.lease = Lease(network, self.majority, self.keys.had_own_disk or not machine.has_run, platform.clock)
+            had_own_disk, is_new = self.keys.had_own_disk, not machine.has_run
+            self.lease = Lease(network, self.majority, had_own_disk, platform.clock, disk.lease_memory, is_new)
+            self.keys.may_recall = lambda: self.lease.is_sure
             self.takeovers = Takeovers(network, self.majority, self.lease, lambda: True)
             self._is_refilling = not self.keys.had_own_disk and machine.has_run
             self._tell_state()
@@ -146,6 +148,9 @@ class Host:
             log.close()
         if db := self.keys._votes._db:
             db.close()
+
+    def _is_in_touch(self, since_s: float) -> bool:
+        return self.lease.is_in_touch(since_s) if self.lease else self.majority.is_held(since_s)
 
     def _tell_state(self) -> None:
         self._is_refilling &= bool(self.catch_up.awaited & self.mirror.usual_keepers())

@@ -49,6 +49,8 @@ def simulate(seed: int, hosts: int, storms: int = 4, spares: int = 0) -> Outcome
                 world.draw.choice((*[faults.outlast] * 4, changes[2]) if spares else changes)()
             while faults.counts.total() <= hosts:
                 faults.storm(_STORM_S)
+            if spares:
+                faults.forget()
             world.settle()
         except BrokenPromiseError as error:
             broken = f"at {world.wire.now_s:.1f} s: {error}"

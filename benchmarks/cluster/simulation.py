@@ -183,6 +183,8 @@ class Simulation:
         return True
 
     def _released(self, machine: Machine, acks: Sequence[Ack]) -> None:
-        """What a host acknowledges once it is cut off for good stays in its folder, and those of its like."""
+        """Without spares, what a host acknowledges once cut off for good stays in its folder, and those of its like."""
         if machine in self.members:
             self.checker.release(machine, acks)
+        elif self.has_spares and machine in self.ousted and acks:
+            raise BrokenPromiseError(f"{machine} acknowledged {acks[0].reading} after it was ousted")

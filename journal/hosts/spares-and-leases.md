@@ -25,7 +25,7 @@ Four cases needed more than the plain rule.
 The lease is timed by `CLOCK_BOOTTIME`, which runs through a suspend. A paused virtual machine may stop that too, so a forward jump of the wall clock ends the lease.
 A step is chosen by a time that was read before the lease was checked. So wherever a pause falls, no step is of a time after the lease.
 
-**Left.** A host that is restored from a snapshot of its whole disk cannot tell, and may have forgotten a takeover. It would also have to be cut off with the ousted machine, which must still be running and never have been told.
+The lease also governs keys and acknowledgements, and a rebooted host is unsure too. [Both came later](a-forgotten-takeover.md).
 
 ## The first design lost a reading
 

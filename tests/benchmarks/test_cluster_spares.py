@@ -5,12 +5,14 @@ import math
 import pytest
 
 from benchmarks.cluster.checker import BrokenPromiseError
+from benchmarks.cluster.disk import Disk
 from benchmarks.cluster.run import simulate, simulation
 from benchmarks.cluster.wire import Cut
 from icestake.engines.host.transport import lease
 from icestake.engines.host.transport.lease import Lease
 from icestake.engines.host.transport.majority import State
 from icestake.engines.host.transport.roster import Change
+from icestake.stake.ports import Reading
 
 
 def cut(world, *machines, is_one_way=False):
@@ -119,13 +121,96 @@ def forget_a_takeover(world):
     world.run(30)
 
 
+def trust_every_disk(monkeypatch):
+    init = Lease.__init__
+    monkeypatch.setattr(Lease, "__init__", lambda self, *parts: init(self, *parts[:-1], True))
+
+
 def test_a_host_that_has_lost_its_disk_gives_an_ousted_machine_no_lease(monkeypatch):
     with simulation(1, 3, spares=1) as world:
         forget_a_takeover(world)
-    init = Lease.__init__
-    monkeypatch.setattr(Lease, "__init__", lambda self, *parts: init(self, *parts[:2], True, parts[3]))
+    trust_every_disk(monkeypatch)
     with simulation(1, 3, spares=1) as world, pytest.raises(BrokenPromiseError, match="ran its stakes after"):
         forget_a_takeover(world)
+
+
+def go_back_behind_a_takeover(world, how, has_power=False):
+    """The ousted machine has a reading that it could copy nowhere, until a host with an earlier disk joins it."""
+    world.has_clients = False
+    world.run(4)
+    (forgetful := world.members[0]).disk.back_up()
+    cut(world, old := world.members[2])
+    old.running().acknowledge(Reading(2, 0, 4.0, 40.0))
+    world.run(25)
+    assert world.takeovers == 1
+    world.wire.cuts = []
+    cut(world, old, forgetful)
+    forgetful.kill(1, has_power)
+    how(forgetful.disk)
+    world.run(15)
+    assert old.host.mirror.held_back == 1 and old.host.majority.is_held() and not forgetful.runs_stakes()
+    return forgetful
+
+
+@pytest.mark.parametrize("how", [Disk.wipe, Disk.restore])
+def test_an_ousted_machine_acknowledges_nothing_though_a_forgetful_host_keeps_its_copies(how, monkeypatch):
+    with simulation(1, 3, spares=1) as world:
+        go_back_behind_a_takeover(world, how)
+        world.settle()
+    monkeypatch.setattr(Lease, "is_in_touch", lambda self, since_s: self._majority.is_held(since_s))
+    with simulation(1, 3, spares=1) as world, pytest.raises(BrokenPromiseError, match="after it was ousted"):
+        go_back_behind_a_takeover(world, how)
+
+
+@pytest.mark.parametrize("has_power", [False, True])
+def test_a_host_on_a_snapshot_that_left_no_trace_gives_an_ousted_machine_no_lease(has_power, monkeypatch):
+    with simulation(1, 3, spares=1) as world:
+        forgetful = go_back_behind_a_takeover(world, Disk.roll_back, has_power)
+        assert forgetful.host.keys.had_own_disk or has_power
+        forgetful.kill(0)
+        world.run(12)
+        assert not forgetful.runs_stakes()
+        world.settle()
+    trust_every_disk(monkeypatch)
+    with simulation(1, 3, spares=1) as world, pytest.raises(BrokenPromiseError, match=r"stakes after|was ousted"):
+        go_back_behind_a_takeover(world, Disk.roll_back, has_power)
+
+
+def test_a_host_learns_no_keys_until_it_is_sure_of_its_roster():
+    """From an ousted machine, it would learn none of the winners that only it and the successor had."""
+    with simulation(1, 5, spares=1) as world:
+        world.has_clients = False
+        world.run(4)
+        (forgetful := world.members[0]).kill(0, has_power=False)
+        world.run(6)
+        assert forgetful.host.majority.is_held() and not forgetful.host.keys.is_caught_up
+        world.run(6)
+        assert forgetful.runs_stakes() and forgetful.host.keys.is_caught_up
+
+
+@pytest.mark.parametrize(("hosts", "has_power"), [(3, True), (5, False)])
+def test_all_hosts_start_again_though_one_never_does(hosts, has_power):
+    with simulation(1, hosts, spares=1) as world:
+        world.run(4)
+        for machine in world.members:
+            machine.kill(1, has_power)
+        world.members[0].kill(math.inf)
+        world.run(40)
+        assert world.takeovers == 1 and len(running(world)) == hosts
+
+
+def test_two_rebooted_machines_of_three_wait_for_the_third_or_the_operator():
+    with simulation(1, 3, spares=1) as world:
+        world.run(4)
+        for machine in world.members:
+            machine.kill(1, has_power=False)
+        world.members[2].kill(math.inf)
+        world.run(15)
+        assert not running(world)
+        for _ in range(100):
+            world.members[0].running().membership.replace(1, {2: world.machines[3].address}, True)
+            world.run(0.2)
+        assert len(running(world)) == 3
 
 
 def test_a_successor_outwaits_a_machine_that_was_ousted_while_it_was_heard(monkeypatch):
@@ -168,3 +253,32 @@ def test_a_spare_with_an_empty_folder_finds_the_hosts_once_every_listed_machine_
         wiped.is_spare = True
         world.run(30)
         assert wiped.runs_stakes() and sum(each.host.takeovers.ready for each in world.members) == 1
+
+
+def test_a_successor_that_lost_its_disk_rejoins_though_its_file_lists_no_living_machine():
+    with simulation(1, 3, spares=3) as world:
+        for machine in list(world.members):
+            world.run(8)
+            machine.kill(math.inf)
+            world.run(25)
+        assert world.takeovers == 3
+        (wiped := world.members[1]).kill(0)
+        wiped.disk.wipe()
+        wiped.is_spare, wiped.listed_spares = True, []
+        world.run(15)
+        assert wiped.runs_stakes()
+
+
+def test_no_spare_takes_over_if_all_hosts_would_then_be_in_one_rack():
+    with simulation(1, 3, spares=2) as world:
+        for spare in world.spares:
+            spare.address = spare.address._replace(rack="rack0")
+        for host in (1, 2):
+            world.run(8)
+            world.members[host].kill(math.inf)
+            world.run(25)
+        assert world.takeovers == 1 and world.members[0].host.majority.state & State.WARY
+        world.list_spare()
+        world.spares[-1].address = world.spares[-1].address._replace(rack="rack1")
+        world.run(15)
+        assert [each.address.rack for each in world.members] == ["rack0", "rack0", "rack1"]

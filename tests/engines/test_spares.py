@@ -1,14 +1,18 @@
 """Spares and `status`, on hosts that really run. Deadlines are judged in `tests/benchmarks/test_cluster_spares.py`."""
 
 import json
+import time
 from contextlib import suppress
 
 import pytest
 
+from icestake.engines import processes
 from icestake.engines.host import client
+from icestake.engines.host.addresses import read_listing
 from icestake.errors import UserError
 from icestake.record.gathering import gather
-from tests.engines.host.support import PATIENCE_S, answer, estimates, eventually, fleet, frozen, held, line
+from icestake.world.scenario import load_scenario
+from tests.engines.host.support import PATIENCE_S, Fleet, answer, estimates, eventually, fleet, frozen, held, line
 from tests.engines.test_processes import cli
 from tests.engines.test_retire import FOREVER_S, SPEEDUP
 from tests.world.support import write
@@ -105,3 +109,15 @@ def test_a_spare_that_was_never_needed_ends_with_the_run_and_its_folder_does_no_
         with_it, without = (cli(command, *given, "--json") for given in (runs, runs[1:]))
         assert with_it.exit_code == without.exit_code
         assert with_it.output.replace(str(runs[0]), str(runs[1])) == without.output
+
+
+def test_a_spare_that_no_host_ever_answered_says_so_and_fails(tmp_path, monkeypatch):
+    scenario = write(tmp_path / "scenario", line(6), duration_s=600)
+    Fleet(None, tmp_path, scenario, 3, SPEEDUP, spares=1)
+    hosts, spares = read_listing(tmp_path / "hosts.txt")
+    monkeypatch.setattr(processes, "_UNHEARD_S", 0.0)
+    monkeypatch.setattr(processes.Share, "has_opened", lambda self: True)
+    ages_s = iter([-1.0, 1.0])  # the run ends after one turn of waiting
+    monkeypatch.setattr(processes.Share, "age_s", lambda self, t_s: next(ages_s))
+    with pytest.raises(UserError, match="no host ever answered this spare"):
+        processes.run_host(load_scenario(str(scenario)), tmp_path / "run", hosts, 3, time.time(), 600, spares=spares)

@@ -13,7 +13,8 @@ _MOST_ASKED, _NAMED = 3, 10
 _PATIENCE_S = 2.0
 _ADVICE = {
     "keys_blocked": "new keys wait, since their records may have been lost. Run `icestake unblock RUN` to accept that",
-    "stakes_stopped": "its stakes wait until it has heard most machines, and any former machine's lease has ended",
+    "stakes_stopped": "its stakes wait until it has heard most machines (after a reboot, not counting its own), "
+    "and any former machine's lease has ended. If that lasts, start, replace or retire the dead",
     "learning_keys": "some new keys wait until it has heard the other hosts. Start, replace or retire the dead",
     "refilling": "it is getting its readings back, or waits for a dead host that has them",
     "short_of_copies": "it reaches too few machines to keep copies, so `submit` may wait",
@@ -49,7 +50,8 @@ def _advice(cluster: dict[str, Any]) -> Iterator[str]:
     if dead := [each for each in hosts if each["state"] == "dead"]:
         remedy = "Run the host's command again, or see `icestake replace` and `icestake retire`."
         if cluster["are_spares_held"]:
-            remedy = f"No spare takes over, since so many may have had a reading's only copies. {remedy}"
+            why = "so many may have had a reading's only copies, or all hosts would be left in one rack"
+            remedy = f"No spare takes over, since {why}. {remedy}"
         elif cluster["spares"] and not cluster["is_cut_off"]:
             remedy = "A spare will take over." if cluster["spares"] >= len(dead) else f"Spares are too few. {remedy}"
         yield f"{_named(dead)}: dead, paused or cut off. {remedy}"

@@ -174,6 +174,11 @@ def _stand_by(share: Share) -> int | None:
                     select.select([standby.socket], [], [], _STANDBY_POLL_S)
             if place is None:
                 write_whole(out / FINISHED_FILE, b"")
+                if not was_heard and standby.heard_s < began_s:
+                    raise UserError(
+                        "the run is over, and no host ever answered this spare. They were down, or their scenario, "
+                        "times or secret differ, or all have moved to spares that its hosts file does not list"
+                    )
                 return None
             log.warning("this spare takes over as host %d", place)
             about = {name: value for name, value in read_run(out).items() if name != "spare"} | {"host": place}

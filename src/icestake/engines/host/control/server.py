@@ -20,7 +20,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from icestake.engines.host import client
+from icestake.engines.host import client, witness
 from icestake.engines.host.addresses import parse_address
 from icestake.engines.host.channel import Loop
 from icestake.engines.host.client import Message
@@ -112,10 +112,12 @@ class ControlServer:
         self._refusals = Refusals[Message](_MOST_REFUSALS)
         acks.on_submitted = self._acknowledged
         self._majority = network and Majority(network, share.has_opened)
+        self.lease: Lease | None = None
+        self._memory: Path | None = None  # the lease's
         places = _places(share, network, disks)
         if network and self._majority:
-            self._keys = Keys(network, places, share.is_first_launch, network.clock, self._majority.is_held)
-            acks.depend_on(self._majority)
+            self._keys = Keys(network, places, share.is_first_launch, network.clock, self._is_in_touch)
+            acks.depend_on(self._majority, self._is_in_touch)
         else:
             self._keys = Keys(None, places, share.is_first_launch)
         self.had_own_disk = self._keys.had_own_disk or not share.is_rejoining
@@ -125,11 +127,12 @@ class ControlServer:
         if network:
             self._keys.remember(acks.meanings())
             acks.on_copied = self._keys.remember
-        self.lease: Lease | None = None
         self._takeovers: Takeovers | None = None
         self._overview = network and self._majority and Overview(network, self._majority, bool(share.spares))
         if network and self._majority and share.spares:
-            self.lease = Lease(network, self._majority, self.had_own_disk or share.is_first_launch, time.time)
+            self._memory = MEMORY / f"icestake-{network.name}-{network.address}-lease"
+            lease = Lease(network, self._majority, self.had_own_disk, time.time, self._memory, share.is_first_launch)
+            self.lease, self._keys.may_recall = lease, lambda: lease.is_sure
             self._takeovers = Takeovers(network, self._majority, self.lease, self._is_under_way)
         self._is_refilling = not self.had_own_disk
         self._tell_state()
@@ -154,6 +157,8 @@ class ControlServer:
         self._control.unlink(missing_ok=True)
         self._socket.close()
         self._keys.close(self.is_over)
+        if self.is_over:
+            witness.remove(self._memory)
 
     def may_run(self) -> bool:
         """Whether no other machine can be running this host's stakes, short of an operator's mistake."""
@@ -208,6 +213,16 @@ class ControlServer:
             self._overview.work(self._is_under_way())
         for ticket in [ticket for ticket, reading in self._unmirrored.items() if self._acks.is_released(reading)]:
             self._settle(ticket, {"done": {}})
+
+    def _is_in_touch(self, since_s: float) -> bool:
+        """Whether it may grant keys and acknowledge readings."""
+        if self.lease:
+            return self.lease.is_in_touch(since_s)
+        return bool(self._majority and self._majority.is_held(since_s))
+
+    def _reply_if_leased(self, reply: Reply, message: Message) -> None:
+        """For a call that keeps its outcome, so that the client's repeat fetches it."""
+        reply({"waiting": _NO_LEASE} if self._closure() == _NO_LEASE else message)
 
     def _closure(self) -> str:
         """Why the stakes take no request now, if they do not."""
@@ -270,13 +285,13 @@ class ControlServer:
                     caller = source, message.get("call")
                     try:
                         if message["verb"] == "collect":
-                            self.dispatch.collect(self._number(caller), reply)
+                            self.dispatch.collect(self._number(caller), partial(self._reply_if_leased, reply))
                         elif message["verb"] in ("retire", "replace", "unblock"):
                             reply(self._amend(self._number(caller), message))
                         elif message["verb"] == "hosts":
                             reply({"done": self._overview.report()} if self._overview else {"refused": _ALONE})
                         elif message["verb"] == "handheld":
-                            self.visitors.visit(self._number(caller), message, reply)
+                            self.visitors.visit(self._number(caller), message, partial(self._reply_if_leased, reply))
                         else:
                             self._admit(caller, self._parse(message), reply)
                     except UserError as error:

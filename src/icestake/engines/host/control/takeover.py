@@ -3,6 +3,7 @@
 Two hosts may both believe that they are the first, and the silent one may only be paused or cut off. Neither matters
 for safety, which rests on the `Lease` alone. But a machine that is ousted takes its copies with it. So spares are used
 only while the machines that are missing are no more than an acknowledged reading outlives: two, or one rack.
+Nor do they gather all hosts in one rack, where later readings would outlive no rack. Only the operator may do that.
 """
 
 import logging
@@ -83,9 +84,14 @@ class Takeovers:
             return
         self._is_wary = not (self._leaves_a_copy() and self._outvotes_the_retired())
         changes, dead = [], np.flatnonzero(silent_s >= DEAD_S - _TOGETHER_S).tolist()
+        racks = {host: each.rack for host, each in enumerate(network.hosts) if host not in network.retired}
         for host in filter(majority.is_silent_to_all, dead * (not self._is_wary)):
-            if self._spares:
-                spare = min(self._spares, key=lambda each: (each.rack != network.hosts[host].rack, each))
+            others = {rack for other, rack in racks.items() if other != host}
+            fit = [each for each in self._spares if each.rack == racks[host] or len(others | {each.rack}) > 1]
+            self._is_wary |= bool(self._spares) and not fit
+            if fit:
+                spare = min(fit, key=lambda each: (each.rack != racks[host], each))
+                racks[host] = spare.rack
                 del self._spares[spare]
                 log.warning("host %d (%s) is silent, so the spare at %s takes over", host, network.hosts[host], spare)
                 generation = network.roster.next_generation(host)

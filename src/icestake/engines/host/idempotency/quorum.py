@@ -87,6 +87,7 @@ class Keys:
         `is_in_touch` says whether it hears most machines, and has since that time. If not, it may be ousted.
         """
         self._network, self._clock, self._is_in_touch = network, clock, is_in_touch
+        self.may_recall: Callable[[], bool] = lambda: True  # an ousted machine lacks its successor's winners
         self._is_new = is_new and not (network and network.retired)
         self._index, self._machines = (network.index, group(network.hosts, network.retired)) if network else (0, [[0]])
         self._claims: dict[tuple[bytes, bytes], _Claim] = {}
@@ -183,7 +184,8 @@ class Keys:
             self._reseal_due_s = self._clock() + _RESEAL_S
             self._votes.reseal()
         if self._recall:
-            self._recall.work()
+            if self.may_recall():
+                self._recall.work()
             self._is_loss_accepted |= self._clock() < self._accepts_until_s and self._recall.is_done
             is_caught_up = self.is_caught_up
             if is_caught_up and not self._votes.is_caught_up:

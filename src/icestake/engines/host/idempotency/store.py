@@ -22,6 +22,7 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+from icestake.engines.host import witness
 from icestake.engines.host.disk_full import with_room
 from icestake.engines.host.idempotency.homes import Machines
 from icestake.files import sync_folder, sync_new_name, write_whole
@@ -157,9 +158,8 @@ class Votes:
         if self._db:
             self._db.close()
             self._db = None
-        if self._witness and is_over:
-            with suppress(OSError):
-                self._witness.unlink()
+        if is_over:
+            witness.remove(self._witness)
 
     def _write(self, votes: Iterable[Row] = ()) -> bool:
         with self.reading() as opened:
@@ -345,27 +345,10 @@ def _new_seal(folder: Path) -> int:
 
 
 def _witnessed(path: Path | None) -> tuple[int, ...]:
-    if path:
-        with suppress(OSError, struct.error), open(_open_own(path, os.O_RDONLY), "rb") as file:
-            return _WITNESSED.unpack(file.read().ljust(_WITNESSED.size, b"\0"))
+    with suppress(struct.error):
+        return _WITNESSED.unpack(witness.read(path).ljust(_WITNESSED.size, b"\0"))
     return 0, 0, 0
 
 
 def _witness(path: Path | None, stamp: int, chain: int, view: int) -> None:
-    """One that cannot be brought up to date must not be believed."""
-    if path:
-        try:
-            with open(_open_own(path, os.O_WRONLY | os.O_CREAT), "wb") as file:
-                file.write(_WITNESSED.pack(stamp, chain, view))
-        except OSError:
-            with suppress(OSError):
-                path.unlink()
-
-
-def _open_own(path: Path, flags: int) -> int:
-    """Any user may put a file in that folder."""
-    fd = os.open(path, flags | os.O_NOFOLLOW | os.O_NONBLOCK, 0o600)
-    if os.fstat(fd).st_uid != os.geteuid():
-        os.close(fd)
-        raise PermissionError(f"{path} is another user's")
-    return fd
+    witness.write(path, _WITNESSED.pack(stamp, chain, view))

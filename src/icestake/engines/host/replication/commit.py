@@ -206,9 +206,9 @@ class Acknowledgements:
         """This life and other hosts', and how far each has said that its signs go."""
         return [(*name, signed_s) for name, signed_s in self._pulse.signed_s.items()] if self._pulse else []
 
-    def depend_on(self, majority: Majority) -> None:
+    def depend_on(self, majority: Majority, is_in_touch: Callable[[float], bool]) -> None:
         if self._mirror and self._pulse:
-            self._mirror.is_in_touch, majority.on_newcomer = majority.is_held, self._pulse.note_newcomer
+            self._mirror.is_in_touch, majority.on_newcomer = is_in_touch, self._pulse.note_newcomer
             self._mirror.is_alive, self._majority = majority.is_alive, majority
 
     def copy_by(self, streams: Streams) -> None:

@@ -42,8 +42,9 @@ class State(IntEnum):
     LEARNING = 32  # the granted keys
     BLOCKED = 64  # until `unblock`
     REFILLING = 128  # it began without its logs, and its usual keepers have yet to give them back
-    WARY = 256  # it uses no spare, since too many machines are silent
-    SPARES = 512  # times the number that wait, up to 127
+    WARY = 256  # it uses no spare, since too many machines are silent, or only one rack would be left
+    REBOOTED = 512  # it is unsure, but its disk looks like the one that it left
+    SPARES = 1024  # times the number that wait, up to 127
 
 
 def is_majority(machines: Sequence[Sequence[int]], hosts: Collection[int]) -> bool:
@@ -73,10 +74,11 @@ class Majority:
     def __init__(self, network: Network, has_opened: Callable[[], bool] = lambda: True) -> None:
         """No word counts from before the run `has_opened`."""
         self.on_newcomer: Callable[[int], None] = lambda host: None
+        self.on_new_roster: Callable[[], None] = lambda: None  # before it gives any word under that
         self._has_opened, self._opened_s, self._was_held = has_opened, math.inf, False
         self._network, self._random = network, random.Random(network.life + network.index)
         self.state = 0  # this host's, as others are told it
-        self.states = np.zeros(len(network.hosts), np.uint16)
+        self.states = np.zeros(len(network.hosts), np.uint32)
         self.last_s = np.full(len(network.hosts), -np.inf)  # under any roster. A move counts as word
         self._word_of_s = self.last_s.copy()  # the same, without that
         self.returns = 0  # rises whenever some host starts, or is heard after a silence
@@ -100,10 +102,10 @@ class Majority:
         self._follow_roster()
         return bool(self._votes[are_heard].sum() > _HALF)
 
-    def word_s(self) -> tuple[np.ndarray, np.ndarray]:
-        """The newest of each host under this roster, and the newest in which it was not unsure."""
+    def word_s(self) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+        """The newest of each host under this roster: any, one in which it was sure or only rebooted, and a sure one."""
         self._follow_roster()
-        return self._seen_s.copy(), self._sure_s.copy()
+        return self._seen_s.copy(), self._kept_s.copy(), self._sure_s.copy()
 
     def age_s(self, host: int) -> float:
         """Of the newest word of that host, by whomever it came."""
@@ -141,13 +143,14 @@ class Majority:
     def _follow_roster(self) -> None:
         if self._members is not self._network.members:
             self._begin()
+            self.on_new_roster()
 
     def _begin(self) -> None:
         network = self._network
         self._members, machines = network.members, group(network.hosts, network.retired)
         self._votes = votes_of(machines, len(network.hosts))
         self._others = [host for machine in machines for host in machine if host != network.index]
-        self._seen_s, self._sure_s = np.full((2, len(network.hosts)), -np.inf)
+        self._seen_s, self._kept_s, self._sure_s = np.full((3, len(network.hosts)), -np.inf)
         moved = [host for host, address in enumerate(network.hosts) if address != self._hosts[host]]
         self._hosts, self.last_s[moved] = network.hosts, network.clock()
         self.states[moved] = State.STARTING | State.STOPPED | State.REFILLING
@@ -162,7 +165,7 @@ class Majority:
         self.states[self._network.index], self._answers = self.state, self._answers + 1
         units = np.minimum(np.floor((now_s - self._seen_s) / _AGE_UNIT_S) + 1, _OLDEST)  # so each hop ages the word
         ages = np.where(np.isfinite(self._seen_s), units, _NEVER).astype(np.uint8).tobytes()
-        for body in cut(question + zlib.compress(self.states.astype("<u2").tobytes() + ages, 1), self._answers):
+        for body in cut(question + zlib.compress(self.states.astype("<u4").tobytes() + ages, 1), self._answers):
             self._network.send(host, Kind.RUMOURS, body)
 
     def _answered(self, host: int, body: bytes) -> None:
@@ -172,7 +175,7 @@ class Majority:
             return
         life, asked_s, _ = _QUESTION.unpack_from(answer)
         table, count = zlib.decompress(answer[_QUESTION.size :]), len(self.states)
-        states, ages = np.frombuffer(table, "<u2", count), np.frombuffer(table, np.uint8, count, 2 * count)
+        states, ages = np.frombuffer(table, "<u4", count), np.frombuffer(table, np.uint8, count, 4 * count)
         if life == self._network.life:
             seen_s = np.where(ages == _NEVER, -np.inf, asked_s - ages * _AGE_UNIT_S)
             is_news = seen_s > self._seen_s
@@ -183,4 +186,6 @@ class Majority:
             self.returns += bool((seen_s > self._word_of_s + self.lease_s / 2).any())
             np.maximum(self._word_of_s, seen_s, out=self._word_of_s)
             np.maximum(self.last_s, seen_s, out=self.last_s)
-            np.maximum(self._sure_s, seen_s, out=self._sure_s, where=states & State.UNSURE == 0)
+            are_sure = states & State.UNSURE == 0
+            np.maximum(self._sure_s, seen_s, out=self._sure_s, where=are_sure)
+            np.maximum(self._kept_s, seen_s, out=self._kept_s, where=are_sure | (states & State.REBOOTED != 0))

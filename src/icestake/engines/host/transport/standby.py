@@ -2,7 +2,7 @@
 
 Any host answers an offer, and names the one that chooses spares. An offer counts only if it repeats the clock of a
 recent answer, so a recorded one is of no use. The listed machines may all be gone, so it also tries the other spares,
-and an offer is sealed for whichever host it reaches.
+and any machine that calls it as a host. An offer is sealed for whichever host it reaches.
 """
 
 import json
@@ -57,6 +57,7 @@ class Standby:
         self._random, self._joiner = random.Random(self._life + address.port), Joiner()
         self._answers: dict[int, tuple[int, float]] = {}  # each host's life and clock
         self._chooser, self._sequence, self._due_s = 0, 0, -math.inf
+        self._stray: tuple[bytes, tuple[str, int]] | None = None  # the last datagram for no spare, and its source
         self.socket = platform.listen(address)
 
     @property
@@ -67,21 +68,32 @@ class Standby:
     def work(self) -> None:
         for _ in range(_READS_AT_ONCE):
             try:
-                datagram, _ = self.socket.recvfrom(packets.PACKET_BYTES + 1)
+                datagram, source = self.socket.recvfrom(packets.PACKET_BYTES + 1)
             except OSError:
                 break
-            if (packet := packets.unseal(self._key, packets.STANDBY, datagram)) and packet.to_life == self._life:
+            if not (packet := packets.unseal(self._key, packets.STANDBY, datagram)):
+                self._stray = datagram, source
+            elif packet.to_life == self._life:
                 with suppress(ValueError, struct.error, zlib.error):
                     self._take(packet)
         if self._clock() >= self._due_s:
             self._due_s = self._clock() + OFFER_EVERY_S
             for host in {self._chooser, self._random.randrange(len(self._members.hosts))} - self._members.retired:
                 self._offer(self._members.hosts[host], *self._answers.get(host, (0, 0.0)))
-            if self._spares and self._clock() - self.heard_s > 2 * OFFER_EVERY_S:
-                self._offer(self._random.choice(self._spares), 0, 0.0)
+            if self._clock() - self.heard_s > 2 * OFFER_EVERY_S:
+                self._search()
 
     def close(self) -> None:
         self.socket.close()
+
+    def _search(self) -> None:
+        """A successor that has lost its disk is still called as a host, though it cannot know as which."""
+        if self._spares:
+            self._offer(self._random.choice(self._spares), 0, 0.0)
+        if self._stray:
+            (datagram, source), self._stray = self._stray, None
+            if any(packets.unseal(self._key, host, datagram) for host in range(len(self._members.hosts))):
+                self._offer(Address(*source), 0, 0.0)
 
     def _offer(self, target: Address, life: int, answered_s: float) -> None:
         self._sequence, body = self._sequence + 1, Offer(self._address, answered_s).to_bytes()
