@@ -27,6 +27,9 @@ Asking that the line itself be clear would count every dead stake as a stop. Ask
 28 real stakes, a gateway and a real handheld ran at twenty times real speed. The handheld said `WAIT` until round 51, when the stakes could vouch, and then `GO`. It drove 220 m at 10 km/h with the whole way clear.
 The office had heard from only 2 of the 28 by round 60, since the booked stakes had few bytes left for it.
 
+An independent tester (a model) found the cause. A route's words come before the office's reports, since a team passes in minutes, but a handheld that is parked with a route books it for ever.
+That precedence now ends after 30 rounds of unbroken duty. With 21 stakes whose frames collide and a parked team, the office heard from 12 within 150 minutes before, and from all 21 now, half of them within 41. The handheld showed 0.91 of its way, against 0.95.
+
 The test on real processes that asserted 40% of clear ground at one instant now visits until there is ground, and asserts only that it is safe.
 
 ## Many handhelds

@@ -243,3 +243,16 @@ def test_ground_is_clear_within_ten_rounds_once_its_stakes_have_recovered(tmp_pa
         return 9.0 if column >= 14 and number < 64 else 2.5
 
     assert shows(Bench(tmp_path, COLUMNS, ROWS, 74, WEST, reach_m), "west", 73, range(2, COLUMNS - 2))
+
+
+def test_a_team_that_stays_on_its_route_comes_before_the_office_for_only_half_an_hour(tmp_path, monkeypatch):
+    speak, passing = Sweeper.speak, set()
+
+    def watched(sweeper, now_s, *rest):
+        is_sent = speak(sweeper, now_s, *rest)
+        passing.update([now_s // ROUND_S] * sweeper._agenda.is_passing)
+        return is_sent
+
+    monkeypatch.setattr(Sweeper, "speak", watched)
+    bench = Bench(tmp_path, 7, 4, 60, {"parked": ((1, 2), 5, {"route": [list(place(6, 2))], "speed_kmh": 0.1})})
+    assert 30 in passing and max(passing) < 40 and bench.on("parked", 59)

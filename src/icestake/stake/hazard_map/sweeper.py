@@ -23,6 +23,7 @@ SAVED_WORDS, SAVING_SWEEPS = 4, 12  # its share is held back for so many, from s
 KEPT_WORDS = 0.5, 2.0  # in a corridor, and in a disc, which lasts: it shortens its words so as to keep so many in hand
 SHORT_BYTES = 8  # less than a usual word
 MOST_DUTIES = 3  # at once. More would leave bytes for no whole sweep
+PASSING_ROUNDS = 30  # of unbroken duty in corridors. A team that stays longer is parked, and comes after the office
 EARLY_ROUNDS = 3  # by which a handheld's clock may lead
 FIRST_WORDS, TELLING_WORDS = 3, 8  # its place goes in its first few words and then in one of so many; so does a report
 MOVED_CELLS = 0.1  # after which it begins again
@@ -49,6 +50,7 @@ class Sweeper:
         self.duties: dict[int, Duty] = {}  # by the area's name
         self._shifts: dict[Booking, Shift] = {}  # its own ...
         self._place: complex | None = None  # ... if it stands about there
+        self._corridor_s = math.inf  # since when it has been on such duty
         self._told, self._words = 0j, 0  # the place that its words give, and how many have
 
     def hear_bookings(self, body: bytes, now_s: float) -> None:
@@ -111,7 +113,10 @@ class Sweeper:
                 duty = old.get(name) or Duty(booking, self._place or 0j, self._model)
                 is_needed = now_s >= shift.carrying_s or (name in self.duties and self.duties[name].passes_on)
                 self.duties[name], duty.passes_on = duty, is_needed and not self._neighbours.listens
-        self._agenda.is_passing = any(each.speed and shift.last_s > now_s for each, shift in shifts.items())
+        is_in_corridor = any(not each.area.is_disc for each in self.duties.values())
+        self._corridor_s = min(self._corridor_s, now_s) if is_in_corridor else math.inf
+        is_awaited = any(each.speed and shift.last_s > now_s for each, shift in shifts.items())
+        self._agenda.is_passing = is_awaited and now_s < self._corridor_s + PASSING_ROUNDS * self._model.round_s
         return min([each.first_s for each in shifts.values() if each.first_s > soon_s], default=math.inf)
 
     def _rank(self, booking: Booking) -> tuple[bool, float, int]:
