@@ -51,6 +51,7 @@ Of about 9,000 calm ranges, none but glitches was 3.5 deviations too long. One g
 - **Rows across the corridor** in place of Hilbert's curve: 0.57 against 0.67. A corridor of six cells gave 0.72, which is within the noise, and leaves less room to steer.
 - **Leaving out odd sweeps first** when bytes are short, so that all stakes drop the same ones: 0.67 against 0.73 without. It was deleted.
 - **More dither,** a wider rim and a longer warming gained nothing that I could measure.
+- **Seeding the checksum with the booking's name.** A damaged frame then looked like a word of an unknown booking, and stakes asked for it. The name is now XORed into 20 of its bits.
 - **First bytes from `E0`.** `E4` is the format byte of a GPS stake in a crowd, so for ten minutes nobody heard those. No small test had such a stake.
 
 ## Why handhelds had shown nothing on the real radio

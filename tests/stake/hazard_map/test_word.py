@@ -54,4 +54,5 @@ def test_the_longest_runs_are_kept():
 def test_only_this_surveys_frames_of_this_area_are_sound():
     frame = frames.seal(7, frames.SWEPT, b"body", area=99)
     assert frames.is_sound(frame, 7, 99)
-    assert not any(frames.is_sound(frame, *seed) for seed in ((8, 99), (7, 98), (7, 0)))
+    assert not any(frames.is_sound(frame, *seed) for seed in ((8, 99), (7, 98), (7, 0), (8, None)))
+    assert frames.is_sound(frame, 7, None)

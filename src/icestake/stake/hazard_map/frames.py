@@ -1,10 +1,9 @@
 """The map's own frames: a kind, a body and a checksum. docs/wire.md gives the layout.
 
-They cost less on the air than a stake's other frames, and are set aside by their first byte. A sweep's checksum covers
+They cost less on the air than a stake's other frames, and are set aside by their first byte. A sweep's checksum carries
 the name of its area, so only a radio that holds the booking can read it.
 """
 
-import struct
 import zlib
 
 from icestake.stake.model import Model
@@ -19,11 +18,12 @@ PLAIN, ASK, GAPS, RECANT, CHECK, SWEPT = 0xE0, 0xEC, 0xF0, 0xF4, 0xF8, 0xE8
 SERIALS = 4  # in the kind's lowest bits, or a repeat would pass for the radio's duplicate
 _FIRSTS = frozenset(bytes((each,)) for each in range(PLAIN, 0x100)) - {b"\xe4", b"\xe5"}  # those are format bytes
 ROUSING = (Pattern(0, b"\xf0", bytes((GAPS,))),)  # these end a sleep
+_NAMES = 1 << 20  # of areas, on the air. The checksum's other bits show that a word is this survey's
 FRAMING_BYTES, BODY = 5, slice(1, -4)
 
 
-def _seed(survey: int, area: int) -> int:
-    return zlib.crc32(struct.pack("<BI", wire.VERSION, area), survey)
+def _checksum(survey: int, data: bytes) -> int:
+    return zlib.crc32(data, zlib.crc32(bytes((wire.VERSION,)), survey))
 
 
 def is_of_the_map(frame: bytes) -> bool:
@@ -36,12 +36,15 @@ def kind_of(frame: bytes) -> int:
 
 def seal(survey: int, kind: int, body: bytes, serial: int = 0, area: int = 0) -> bytes:
     data = bytes((kind + serial % SERIALS,)) + body
-    return data + zlib.crc32(data, _seed(survey, area)).to_bytes(4, "little")
+    return data + (_checksum(survey, data) ^ area % _NAMES).to_bytes(4, "little")
 
 
-def is_sound(frame: bytes, survey: int, area: int = 0) -> bool:
-    is_whole = is_of_the_map(frame) and len(frame) >= FRAMING_BYTES
-    return is_whole and zlib.crc32(frame, _seed(survey, area)) == wire.RESIDUE
+def is_sound(frame: bytes, survey: int, area: int | None = 0) -> bool:
+    """With None, it may be of any area."""
+    if not is_of_the_map(frame) or len(frame) < FRAMING_BYTES:
+        return False
+    name = _checksum(survey, frame[:-4]) ^ int.from_bytes(frame[-4:], "little")
+    return name < _NAMES if area is None else name == area % _NAMES
 
 
 class Sender:

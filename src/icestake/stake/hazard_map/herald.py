@@ -17,7 +17,7 @@ STRAYED_CELLS = 0.25  # from the place that it last told, before it begins again
 VAGUE_ROUNDS = 30  # a stake that is not usable by then tells what place it has
 RECANTS = 2
 RETELLS, RETELL_ROUNDS = 3, 2.5  # of its open links: when one is new, or its far end may have lost its disk
-ASKING_ROUNDS = 2, 512  # between its questions about bookings: at first, and at most, since the words may be foreign
+ASKING_ROUNDS = 2, 512  # between its questions about bookings: at first, and at most
 MOST_RECORDS = 6
 
 

@@ -185,7 +185,8 @@ class Mapper:
     def _hear_word(self, now_s: float, arrived_s: float, frame: bytes) -> None:
         names = (each.area.name for each in self.sweeper.flood)
         if (name := next((each for each in names if frames.is_sound(frame, self._survey, each)), None)) is None:
-            if arrived_s > now_s - HEARD_ROUNDS * self._model.round_s and not self._neighbours.listens:
+            is_fresh = arrived_s > now_s - HEARD_ROUNDS * self._model.round_s
+            if is_fresh and frames.is_sound(frame, self._survey, None) and not self._neighbours.listens:
                 self.herald.ask_for_bookings(now_s)
         elif heard := word.unpack(frame[frames.BODY]):
             self.sweeper.hear(name, now_s - arrived_s, heard, len(frame))
