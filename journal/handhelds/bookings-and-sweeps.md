@@ -60,14 +60,18 @@ I did not trace that run. But the old code took any neighbour beyond 1.2 ranges 
 
 ## Where it stands
 
-These are trips of 5 km along a strip of 1,070 real stakes, with the field radio, batteries and fast ice. Each team booked 15 minutes ahead. No handheld was unsafe, every promise held, and at least 99% of the stakes stayed usable. No twin was run.
+These are trips of 5 km along a strip of 1,070 real stakes, with the field radio, batteries and fast ice. Each team booked 15 minutes ahead. No handheld was unsafe, and every promise held. No twin was run, so the cost in open share is not known.
 
 | ground | ahead share | stops |
 | --- | --- | --- |
 | 5% dead, no gateway | 0.94, 0.94 | 6, 5, where the central map had 23 and 21 |
 | calm, one gateway | 0.97, 0.67 | 0, 6 |
+| 5% dead, one gateway | 0.64, 0.30 | 20, 37, where the central map had 11 and 14 |
 
-The second team of each run set out where the first then stood. Both runs are from before the last two changes above.
+The second team of each run set out where the first then stood. The first two runs are from before the last two changes above, and 99% of their stakes stayed usable.
+
+**The third is the case that the target names, and it misses 0.80.** Its survey was troubled before any team came: a dispute between receivers closed a quarter of it for half an hour. In round 140, with two teams on, 161 stakes were `adrift` and 86% usable.
+I have not traced that, and the handhelds' traffic is a suspect. The three runs have different seeds, so the table does not separate the gateway from the dead.
 
 - **A survey that never rests leaves too little.** In `frostmark-field-small` with a gateway, a storm and 5% dead, stakes spent 7,900 bytes an hour. A third of all words could not be paid for, and a standing handheld showed 1 to 4 ha. Its one judged team was shown none of its way, before the last two changes.
 - **Many discs share badly.** Among stakes that were told their places, twenty handhelds within 700 m each showed 72% of the stakes within 150 m, and 16% within 500. Their renewals take much of the bytes. A handheld could adopt a neighbour's disc, and renewals could ride in words.
