@@ -71,7 +71,8 @@ These are trips of 5 km along a strip of 1,070 real stakes, with the field radio
 The second team of each run set out where the first then stood. The first two runs are from before the last two changes above, and 99% of their stakes stayed usable.
 
 **The third is the case that the target names, and it misses 0.80.** Its survey was troubled before any team came: a dispute between receivers closed a quarter of it for half an hour. In round 140, with two teams on, 161 stakes were `adrift` and 86% usable.
-I have not traced that, and the handhelds' traffic is a suspect. The three runs have different seeds, so the table does not separate the gateway from the dead.
+They had had no news of an anchor for 20 rounds. All stakes had spent their whole budget since round 60, and the first went adrift as the second booking reached it.
+So the bookings probably tipped a jammed survey over, which would cost far more than 0.005. No twin has confirmed that. The three runs have different seeds, so the table does not separate the gateway from the dead.
 
 - **A survey that never rests leaves too little.** In `frostmark-field-small` with a gateway, a storm and 5% dead, stakes spent 7,900 bytes an hour. A third of all words could not be paid for, and a standing handheld showed 1 to 4 ha. Its one judged team was shown none of its way, before the last two changes.
 - **Many discs share badly.** Among stakes that were told their places, twenty handhelds within 700 m each showed 72% of the stakes within 150 m, and 16% within 500. Their renewals take much of the bytes. A handheld could adopt a neighbour's disc, and renewals could ride in words.
