@@ -12,7 +12,6 @@ from icestake.stake.core.particles import CLOUD_BYTES, new_clouds, unpack_cloud
 from icestake.stake.ports import Estimate, Frame, address
 from icestake.stake.radio import wire
 from icestake.stake.radio.neighbours import BELIEF_HEAD, MODES
-from tests.open_bugs.marks import expect_failure
 from tests.stake.net import BOX, CORNERS, MODEL, ROUND_S, SHEET, Net, grid, holds, opened, reach_m, rewritten
 
 INNER = "1,1"
@@ -114,7 +113,7 @@ def covers_the_box(estimate: Estimate) -> bool:
 
 
 @pytest.mark.parametrize("rounds", [1, 4, 7, 60])
-def test_silent_stakes_widen_stay_covered_and_reopen(request, rounds):
+def test_silent_stakes_widen_stay_covered_and_reopen(rounds):
     net = Net(grid(), m_per_day=2 + 2j).run(rounds)
     net.silenced = set(net.places)
     net.run(400)
@@ -124,8 +123,6 @@ def test_silent_stakes_widen_stay_covered_and_reopen(request, rounds):
     net.silenced = set()
     net.run(30)
     assert all(map(net.covered, net.places)) and all(map(net.is_open, net.places.keys() - CORNERS))
-    if rounds == 7:
-        expect_failure(request, "one of four sound receivers doubts itself for a fix or two")
     assert all(map(net.is_open, net.places))
 
 

@@ -12,6 +12,7 @@ from icestake.errors import UserError
 from icestake.stake.hazard_map.frames import is_of_the_map
 from icestake.stake.ports import Fix, Frame, address
 from icestake.stake.radio import wire
+from icestake.stake.uplink import cargo, words
 from tests.stake.net import ROUND_S, SEED, Net, grid, opened, reach_m, rewritten, sealed
 
 KINDS = {
@@ -59,7 +60,8 @@ def test_damaged_and_foreign_frames_are_counted_and_change_nothing():
         extra = [Frame(frame.t_s, damaged(frame.payload, rng)) for frame in frames]
         extra += [Frame(each.t_s, other_survey.frames(each.body)[0]) for each in opened(frames)]
         extra = [each for each in extra if each.payload not in sent and not sent.add(each.payload)]  # no duplicates
-        bad.extend(each for each in extra if not is_of_the_map(each.payload))  # the map drops its own without a count
+        others = (each for each in extra if each.payload[:1] not in (cargo.MARK, words.MARK))
+        bad.extend(each for each in others if not is_of_the_map(each.payload))  # those drop their own without a count
         return sorted(frames + extra, key=lambda frame: frame.t_s)
 
     net.tamper = tamper
