@@ -484,7 +484,7 @@ def test_the_loss_of_both_disk_and_clock_leaves_regions_honest_and_only_the_epoc
 
 @pytest.mark.parametrize("disk", ["empty", "old"])
 def test_the_epoch_of_every_placed_estimate_outlasts_the_loss_of_both_disk_and_clock(tmp_path, disk):
-    drawn = survey(Layout(30, gps=5, seed=3), 85)
+    drawn = survey(Layout(30, gps=5, seed=3), 110)  # a wiped receiver waits for witnesses, within `recovery`'s 50
     some = {"ids": drawn.stakes.ids[:8]}
     drawn.settings["fault"] = [clock(3600, some, reset=True), crash(3600, some, disk=disk)]
     run_sim(load_scenario(drawn.write(tmp_path)), tmp_path / "run", 1)
