@@ -64,3 +64,9 @@ Closing would be safe. But `test_bad_receivers.py` requires open ground there, a
 `tests/stake/gnss/test_unexcluded.py` and `test_one_weak_hint_seconds_no_other`. The expected failures are `mislead_nobody_on_thin_ground`, `seen_before_the_first_map_opens` and `all_receivers_but_one_have`.
 
 **Later.** Only the mesh's test remains, and only for unproven anchors. See [marks](marks.md).
+
+## Sharp baselines dropped an offset that the mesh had shown
+
+After a redraw, two of 200 stakes on thin ground misled from round 92, with four of six unmarked receivers 16 m off. Their meshes had shown the offset, with a chi-square of 88.
+But their baselines had turned sharp enough to count as a test, and that ended the allowance for good, whatever the mesh said. An offset that the mesh shows now stands until the mesh clears it.
+The test is `test_thin_ground_stays_closed_once_its_mesh_has_shown_the_offset`.

@@ -67,7 +67,7 @@ class Unexcluded:
         if beacons.unproven() < UNTESTED:
             return 0.0
         everyone = fellows(now_s)
-        if not (self._are_vague(everyone, is_thin) or (is_thin and rounds <= YOUNG_ROUNDS)):
+        if not (self._is_shown or self._are_vague(everyone, is_thin) or (is_thin and rounds <= YOUNG_ROUNDS)):
             self._untested_m, self._due_s = 0.0, -math.inf
             self._is_tested = len(everyone.slots) == len(beacons.witnesses())
         elif now_s >= self._due_s:
