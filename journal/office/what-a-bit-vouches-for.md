@@ -33,5 +33,6 @@ Their reach is 3.2 to 4.2 m, so little margin is to be had there. Sending one as
 
 - A stake moved its label to a rounder time once a later standing had its receipt. That closed its ground at an office that was restored from before then, though the standing there was good.
 - The office went by the latest time that any label of the last lease had named. So a region that left its circle for one sweep closed the ground for three. The newest bit now counts alone, with any flare.
+- Stakes set their bits as soon as a pause ended. An independent tester (a model) opened a gap of 2.5 m during one: the office had closed that ground, and showed 108 m of the gap as clear again for eight minutes. A stake now waits 15 rounds after any such outage.
 - A link's two readings of one second were two items at the stake and one row at the office, so that standing was never whole.
 - A standing that replaced a lost one was repeated at doubling gaps, and kept its ground closed for 15 hours.

@@ -64,6 +64,16 @@ def test_a_calm_stake_sends_a_standing_a_day_and_shares_the_commonest_label():
     assert len(office.standings) in (4, 5)
 
 
+@pytest.mark.parametrize("outage", ["pause", "silence"])
+def test_after_an_outage_a_stake_sets_no_bit_until_it_has_had_time_to_range_its_links(outage):
+    voucher, said = Voucher("a", 7, MODEL, Account(address("a")), Office(), None), {}
+    for now_s in range(60, 7200, 60):
+        if not (is_out := 3000 <= now_s < 4800) or outage == "silence":
+            voucher.review(now_s, now := estimate(900.0, 2.0, (now_s - 3000.0) * is_out), 255)
+            said[now_s] = voucher.label(now_s, now) is not None
+    assert said[2940] and not any(said[now_s] for now_s in range(4800, 5600, 60)) and said[5700]
+
+
 def test_a_word_comes_back_whole_from_small_frames_of_its_own_sweep_alone():
     rng, seed, heard = random.Random(1), words.seed_of(5, 100), {}
     word = {label: rng.getrandbits(900) << 19_000 for label in (Label(), Label(10**9 + 1, True), Label(8192))}

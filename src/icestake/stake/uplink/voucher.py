@@ -19,6 +19,7 @@ MARGIN_M, WIDE_MARGIN = 2.5, 2.0  # a circle is so much wider than the region; o
 LEAST_MARGIN_M = 0.15  # with less left, a new standing is sent, so that it arrives in time ...
 GOOD_MARGIN_M = 1.0  # ... if that would have this much
 WAIT_ROUNDS = 60  # for such a region, after which any will do
+WARY_ROUNDS = 15  # after a restart, a pause or a silence, it vouches for nothing until its links have been ranged
 MOST_TOLD = 32
 
 
@@ -36,6 +37,8 @@ class Voucher:
         self._told: list[Standing] = []  # that have all its news, the oldest first
         self._void_s = -math.inf if boot_s is None else boot_s  # those until then may lack some
         self._sent_s = self._safe_s = -math.inf  # of the newest that was sent, and that has its receipts
+        self._away_s = max(periods.lease_s(model.round_s), 1.5 * WARY_ROUNDS * model.round_s)  # such a pause or silence
+        self._woke_s, self._wary_s = math.inf, self._void_s + WARY_ROUNDS * model.round_s  # until when
         self._next_s = 0.0  # before which it sends no other
         self._parcels: list[bytes] = []  # of the newest, until their receipts come
         self._alarmed_s = -math.inf  # when it last raised an alarm
@@ -75,7 +78,9 @@ class Voucher:
 
     def review(self, now_s: float, estimate: Estimate, most_bytes: int) -> bool:
         """Sends a standing, if one is due. Returns whether it has."""
-        self._first_s = min(self._first_s, now_s + self._wait_s)
+        if max(now_s - self._woke_s, estimate.age_s * (self._sent_s >= 0)) > self._away_s:
+            self._wary_s = now_s + WARY_ROUNDS * self._model.round_s
+        self._woke_s, self._first_s = now_s, min(self._first_s, now_s + self._wait_s)
         if self._parcels and not any(map(self._shipper.is_awaited, self._parcels)):
             self._parcels, self._safe_s = [], self._sent_s
             if self._told:
@@ -103,7 +108,7 @@ class Voucher:
         Its time is after each standing that does not hold, and no later than a good one that is sent or due.
         """
         is_alarmed = self._safe_s + 1 < self._alarmed_s > now_s - max(periods.ALARMED_S, 2 * self._period_s)
-        is_fresh = estimate.age_s <= self._fresh_s
+        is_fresh = estimate.age_s <= self._fresh_s and now_s >= self._wary_s
         if not is_alarmed and (not is_fresh or self._sent_s < 0):
             return None
         after_s = max(self._void_s, self._outgrown_s(now_s, estimate, ahead_s) if is_fresh else self._sent_s)
@@ -123,7 +128,7 @@ class Voucher:
     def _is_due(self, now_s: float, estimate: Estimate) -> bool:
         if self._has_bar or (self._has_news and self._told):
             return True
-        if estimate.age_s > self._fresh_s:
+        if estimate.age_s > self._fresh_s or now_s < self._wary_s:
             self._unheld_s = math.inf
             return False
         last = self._told[-1] if self._told else None
