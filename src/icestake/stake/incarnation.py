@@ -295,7 +295,8 @@ class Incarnation:
 
     @property
     def _readings_due_s(self) -> float:
-        return self.ledger.patient_due_s if self._is_on_battery else self.ledger.due_s
+        """A stake that has no place needs its readings answered, to have links."""
+        return self.ledger.patient_due_s if self._is_on_battery and self.is_placed else self.ledger.due_s
 
     def to_range(self) -> list[tuple[float, int]]:
         return self._links.upcoming(self._clock.now_s)
