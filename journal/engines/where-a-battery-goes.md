@@ -45,6 +45,9 @@ The window loses 45% of its frames, and each doubt about that loss cost more wak
 
 A partition is still cut within 25 rounds, and a moved stake named within 23: the figures are in that entry.
 
+**One cost showed later.** When the first fix comes after two hours, 48 stakes on batteries opened 2.9 to 4.9 hectares 42 minutes later, in six draws, and now open 0 to 2.3. They take their first readings a quarter as fast.
+The old map had all radios on, with spare appointments, at that very hour, which is my guess for most of it. Waiting for answers was a part: a stake with no place now wakes for them again, which raised three draws from 0.1, 0.3 and 0 hectares to 1.6, 0.5 and 1.8.
+
 ## What was not built
 
 - **One wave for belief, heartbeat and sweep.** The pulse runs outwards from each receiver just behind its news, and the sweep inwards to a gateway. News that ran against the sweep would take ten rounds a hop, and stakes take an anchor for lost at two.
