@@ -116,6 +116,7 @@ class Host:
         self.mirror.is_in_touch, self.mirror.is_alive = self._is_in_touch, self.majority.is_alive
         self.keys = Keys(network, places, not machine.has_run, platform.clock, self._is_in_touch)
         self._note_winners(disk)
+        self._note_drops(disk)
         self._remember(self.mirror.logged())
         self.mirror.on_copy = self._remember
         self.membership = Membership(network, self.majority, self.keys, self.mirror.has_spread)
@@ -158,6 +159,16 @@ class Host:
 
     def _remember(self, acks: Iterable[Ack]) -> None:
         self.keys.remember((each.key, each.range_m) for _, _, each in acks if each.key)
+
+    def _note_drops(self, disk: Disk) -> None:
+        def drop(name: tuple[int, int], *rest: object, real: Callable = self.mirror._told_to_drop) -> None:
+            was_here = name in self.mirror._logs
+            real(name, *rest)
+            if was_here and name not in self.mirror._logs:
+                logged = disk.logged()
+                disk.held = {each for each in disk.held if type(each) is bytes or each in logged}
+
+        self.mirror._told_to_drop = drop
 
     def _note_winners(self, disk: Disk) -> None:
         def put(votes: Iterable[Row], real: Callable = self.keys._votes.put) -> bool:

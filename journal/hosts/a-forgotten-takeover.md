@@ -44,4 +44,9 @@ So a cut of 15 s could end the promise that a reading outlives a rack, and nobod
 Its hosts file listed only machines that had since been replaced. The hosts went on calling it, but under its host's index, which it had forgotten. It waited to the end, and exited with 0.
 While nobody answers it, a spare now tries one such packet in each half second against every index, and offers itself to a sender that had the key. One that no host has ever answered exits with 2.
 
+## The random faults
+
+With both fixes, 97 of 98 seeds held on 3 to 12 hosts, through 93 forgotten takeovers. The other (five hosts, two storms, seed 51005) had neither a takeover nor that fault, and the simulation itself was wrong.
+It did not notice when a stand-in dropped a surplus copy. So it believed that a fourth copy existed, and destroyed all three within 1.4 s, which no promise covers. It now follows each drop, and its checker no longer counts such copies either.
+
 **Tests.** In `tests/benchmarks/test_cluster_spares.py`, the histories of the copy, the wipe and the snapshot each run twice: with the rule, and with it removed, when the checker must raise.
