@@ -40,10 +40,10 @@ def test_a_gap_raises_its_alarm_before_the_first_fix_and_is_barred_after_it(tmp_
     must(report.holds, f"the promises hold:\n{report.text()}")
     acks = [row for row in report.run.record.table("acks").to_pylist() if row["last_s"] > 0.3 * HOUR_S]
     is_dated = all(FIXES_S <= row["first_s"] <= row["last_s"] <= row["t_s"] + 10 for row in acks)
+    must(acks and is_dated, "no reading is dated before the first fix")
+    assert clear.area > 0
     if "power" in keys:
         expect_failure(request, "sleeping radios take their first readings slowly")
-    assert clear.area > 10_000
-    must(acks and is_dated, "no reading is dated before the first fix")
     assert clear.area > 10_000
 
 
