@@ -35,7 +35,8 @@ class Unexcluded:
         self._untested_m, self._due_s = 0.0, -math.inf
         self._lag_m, self._lagged_s = 0.0, -math.inf  # as of this newest fix
         self._fading_s = UNNOTICED_FIXES * max(model.sheet.gps.interval_s, model.round_s)
-        self._is_tested = False  # by sharp baselines to all the anchors
+        self._is_tested = False  # by sharp baselines to all the anchors ...
+        self._was_held = False  # ... but if those were once vague, the mesh may still overrule them
         self._is_shown = False  # by the mesh, which then loosens the ties that misfit, and so hides most of it
 
     def error_m(self, now_s: float, fellows: Callable[[float], Fellows], is_thin: bool) -> float:
@@ -62,6 +63,10 @@ class Unexcluded:
         beacons, round_s = self._beacons, self._model.round_s
         rounds = (now_s - self._station.first_map.unbacked_s) / round_s
         self._is_tested &= rounds > YOUNG_ROUNDS
+        self._was_held |= self._untested_m > 0.0
+        if self._is_tested and self._was_held and rounds <= WATCH_ROUNDS and now_s >= self._due_s:
+            held_m, self._due_s = self._by_mesh_m(now_s, rounds), now_s + REVIEW_ROUNDS * round_s
+            self._is_tested, self._untested_m = not self._is_shown, held_m * self._is_shown
         if self._is_tested or len(beacons.held) < FEW or (rounds > WATCH_ROUNDS and not self._untested_m):
             return 0.0
         if beacons.unproven() < UNTESTED:
