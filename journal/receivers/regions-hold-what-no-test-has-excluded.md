@@ -69,4 +69,6 @@ Closing would be safe. But `test_bad_receivers.py` requires open ground there, a
 
 After a redraw, two of 200 stakes on thin ground misled from round 92, with four of six unmarked receivers 16 m off. Their meshes had shown the offset, with a chi-square of 88.
 But their baselines had turned sharp enough to count as a test, and that ended the allowance for good, whatever the mesh said. An offset that the mesh shows now stands until the mesh clears it.
+That mended the test's own draw. In its fifth, one stake misled for 31 rounds, and that draw fails at `750ae30b` too: its baselines had turned sharp before the mesh showed anything.
+So a stake whose baselines were once too vague goes on asking the mesh, for the usual 180 rounds. Both draws hold, and two draws of the sound survey still open. Stakes whose baselines were sharp from the first still do not ask.
 The test is `test_thin_ground_stays_closed_once_its_mesh_has_shown_the_offset`.
