@@ -316,8 +316,8 @@ def test_real_stakes_read_live_altimeters_and_pay_for_their_answers(tmp_path):
         with Launched(tmp_path / "output.txt", *arguments, module="icestake") as run:
             run.finish()
         sizes = Record(tmp_path / engine).table("traffic")["bytes"].to_pylist()
-        last = estimates(tmp_path / engine)["s1"][-1]
-        assert sizes.count(9) >= sizes.count(7) > 100 and abs(complex(last["x"] - 41, last["y"])) < 2
+        errors_m = [abs(complex(row["x"] - 41, row["y"])) for row in estimates(tmp_path / engine)["s1"][-10:]]
+        assert sizes.count(9) >= sizes.count(7) > 100 and sum(errors_m) / 10 < 2  # it is 3 with a fixed altitude
 
 
 def test_a_synced_reading_outlives_a_power_cut_that_spoils_32_kib(tmp_path):

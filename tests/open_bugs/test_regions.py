@@ -22,12 +22,11 @@ def test_a_moved_group_on_few_links_is_named_within_30_rounds(tmp_path, request)
     assert {row["about"] for row in alarms if row["kind"] == "moved"} >= set(plot.ids[moved])
 
 
-def test_regions_hold_on_ice_of_13_times_the_bound_whose_fixes_understate_it(tmp_path, request):
+def test_regions_hold_on_ice_of_13_times_the_bound_whose_fixes_understate_it(tmp_path):
     plot = Plot(6, 4, lambda z: 40 + 0 * z, round_s=300, bound=81, receivers=6, seed=7)
     told = {"terrain": {"max_speed_m_per_day": 3.0}}
     scores = judged(plot.scenario(tmp_path, 40, gps=REALISTIC["gps"], datasheet=told), tmp_path / "run").scores
     assert not scores.misleading.any()
-    expect_failure(request, "the tracks lag by more than their fixes show")
     assert scores.covered.mean(axis=1).min() >= 0.9
 
 
