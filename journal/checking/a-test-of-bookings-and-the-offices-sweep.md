@@ -12,7 +12,7 @@ No handheld or office showed a gap as clear for longer than the documents allow,
 | 1 | **An ousted host acknowledged readings.** It was cut off, and a spare took its place. A second host went back to a disk from before that, and heard only the first. The first then wrote two readings into `acks/`. Both hosts ended ousted, and `readings` of the three living ones exited with 0 without those two. No `submit` had exited with 0 for them. It took one of two such faults. | Fixed in 9e86bb57. The same history then lost none. |
 | 2 | **A parked handheld closed the office.** With a `route.gpx` and a team that did not leave, one of 21 real stakes got a standing to the office in 150 minutes, and it was the gateway. The office showed none of the way. Without the handheld, all 21 had in 50 minutes, and it showed the whole way. | Fixed in b75148d3. With that change, all 21 arrived in 73 minutes, and the whole way was clear from minute 80. |
 | 3 | **A standing handheld delayed standings** in the sim too: up to 138 minutes, against 52 without it. The office showed 0.72 of the way, against all of it. | Fixed in bc0c2d76, by its author's run of the same survey. That fix did not cover find 2. |
-| 4 | **The office reopened a gap.** Sixteen stakes on batteries were paused for 30 minutes, and a gap of 2.5 m opened among them. They had readings across it from minute 32, and an alarm at 38. The office had closed it by minute 25, but showed 108 m of it as clear in minutes 40 to 48. The central map showed none then. A handheld did the like for one row, three minutes after a silence ended. | Fixed for the office in 6c56f7a3: the same survey then showed none from minute 28 to 54. In that run the central map showed up to 105 m in minutes 34 to 36, and `honest` broke; neither is traced. The find was within the lease. It showed in two of three runs with that gap and a pause or silence, and in none of five with a gap of 8 m. |
+| 4 | **The office reopened a gap.** Sixteen stakes on batteries were paused for 30 minutes, and a gap of 2.5 m opened among them. They had readings across it from minute 32, and an alarm at 38. The office had closed it by minute 25, but showed 108 m of it as clear in minutes 40 to 48. The central map showed none then. A handheld did the like for one row, three minutes after a silence ended. | Fixed for the office in 6c56f7a3: the same survey then showed none from minute 28 to 54. In that run the central map showed up to 105 m in minutes 34 to 36, and `honest` broke. The authors found that 750ae30b breaks it too, since the stakes slip together with their receivers. The find was within the lease. It showed in two of three runs with that gap and a pause or silence, and in none of five with a gap of 8 m. |
 | 5 | A successor that lost its disk, when every machine in its own hosts file was gone, ignored the hosts that still called it. It waited to the end, and exited with 0. | Fixed in 9e86bb57. In the same history every ousted machine then exited with 2. |
 | 6 | An office's `status` says of a stake whose standing has not come that "it has heard nothing lately", though the stake is usable and it is the office that has heard nothing. | Open. |
 | 7 | `handheld --route stakes.csv` takes the table of stakes for a way of 3.4 km. | Open. |
