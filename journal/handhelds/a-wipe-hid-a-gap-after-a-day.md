@@ -47,8 +47,11 @@ The word is kept on the disk, or a new stake that restarted before its first rea
 Stakes that were told that they are new do not listen to it. Otherwise one forgotten `--planted` would spread through everything that is planted after it.
 
 **Cost.** A blind stake's ground used to be closed for good. It is now clear but for its history, and [the office's file reopens it](the-office-reopens-rough-ice.md). That made the inherited bars and the marks of new disks needless, and with them went the race in which wiped stakes vouched before such a bar was drawn.
-A fleet whose crew forgets the word needs that file from the first day.
+A fleet whose crew forgets the word needs that file from the first day, and an inspection in it.
 
-**Left.** If the office never got a reading from before the wipe, it cannot see the gap either, and its file reopens that ground. That is the limit of a gap before a link's first range.
+**The office can be as blind.** If it never got a reading from before the wipe, it cannot see the gap either. I had let its file reopen that ground, and called that the limit of a gap before a link's first range. A second reader (a model) disagreed, since the stakes know that they have forgotten.
+The file now says when each stake's links were first read, and reopens wiped ground only if that was before the wipe, or a crew has inspected it since. A handheld knows only the latest wipe on its map, so an earlier one near by can pass by that.
+
+**Left.** The office's own map still shows such a gap as clear. Stakes could tell it that they are blind, and it could bar their links until an inspection.
 
 **Tests:** `test_a_new_handheld_shows_no_gap_whose_district_was_wiped`, `test_a_gap_that_opens_while_its_banks_have_lost_their_disks_is_not_shown_as_clear`, and `tests/stake/integrity/test_amnesia.py`.

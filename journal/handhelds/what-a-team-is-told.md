@@ -37,3 +37,8 @@ The test on real processes that asserted 40% of clear ground at one instant now 
 Four standing handhelds among 48 stakes each showed 6.3 to 7.0 ha, and one alone 6.8. Twenty among 200 stakes, under random faults, showed a median of 1.6% of the central map's ground (`python -m benchmarks.handhelds faults --stakes 200 --seeds 1301-1304`, at f8de519a). The editions had shown 41%.
 Each disc has a sweep of its own, and overlapping ones shared the bytes until none was whole. Stakes now [serve their nearest discs first](bookings-and-sweeps.md), and this benchmark has not been run since.
 Two of those 80 handhelds showed a stake for two rounds after it was carried off, which `check` calls unsafe.
+
+## Gaps under driving teams
+
+`benchmarks.gaps` now sends two teams across each story's first gap, and allows their handhelds 7 rounds for a sudden one. No map left a gap open in nine fresh surveys of the tempo `hours` (seeds 8101 to 8106 at 3dcf1f5f, and 8201 to 8203 at 0130d8e7).
+That is far from the hundred that are wanted, and has no slow gap in it. Each survey takes about three minutes of a core, since its standing handheld keeps all stakes on duty.

@@ -206,8 +206,8 @@ def test_from_the_third_day_it_asks_for_the_offices_file_and_can_be_set_to_need_
 
 
 def test_hedged_ground_is_shown_only_while_the_offices_readings_rule_a_gap_out(team):
-    def load(read_s, stale=()):
-        stakes = [(X + x, Y + y, read_s) for x in range(-400, 400, 45) for y in range(-400, 400, 45)]
+    def load(read_s, stale=(), first_s=0.0):
+        stakes = [(X + x, Y + y, read_s, first_s) for x in range(-400, 400, 45) for y in range(-400, 400, 45)]
         sound = RuledOut(t_s=team.t_s, area=shapely.box(X - 400, Y - 400, X + 200, Y + 400), stakes=[*stakes, *stale])
         blank_map("trial", team.nothing).model_copy(update={"ruled_out": sound}).save(team.paths["ground"])
         return team.live(2).clear
@@ -215,12 +215,13 @@ def test_hedged_ground_is_shown_only_while_the_offices_readings_rule_a_gap_out(t
     team.t_s, team.hedged_until_s, team.until_s = 30 * DAY_S, team.until_s, team.hedged_until_s
     team.switch_on()
     assert team.live(2).clear.is_empty and team.warnings("clear but for its history")
-    clear = load(team.t_s - DAY_S, [(X - 200, Y, 0.0)])
+    clear = load(team.t_s - DAY_S, [(X - 200, Y, 0.0, 0.0)])
     assert clear.contains(shapely.Point(X, Y).buffer(100)) and clear.bounds[2] <= X + 200
     assert not clear.intersects(shapely.Point(X - 200, Y).buffer(45))
     assert read_handheld_map(team.paths["file"]).ruled_out is None
     team.forgotten_s = team.t_s - DAY_S / 2  # a wipe since those readings
-    assert team.live(1).clear.is_empty and load(team.t_s).area
+    assert team.live(1).clear.is_empty and load(team.t_s, first_s=team.forgotten_s - 30).is_empty
+    assert load(team.t_s).area
     team.t_s += 4 * DAY_S
     team.switch_on()
     assert team.live(2).clear.is_empty

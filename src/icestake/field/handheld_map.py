@@ -74,15 +74,15 @@ class Avoided(_Part):
 
 
 class RuledOut(_Part):
-    """The office's clear ground, and its stakes' x, y and the time from which their links had been read."""
+    """The office's clear ground, and its stakes' x and y, with the times of their links' last and first readings."""
 
     t_s: float
     area: _Shape
-    stakes: list[tuple[float, float, float]]
+    stakes: list[tuple[float, float, float, float]]
 
     @property
     def until_s(self) -> float:
-        return max((read_s for _, _, read_s in self.stakes), default=-LASTS_S) + LASTS_S
+        return max((read_s for _, _, read_s, _ in self.stakes), default=-LASTS_S) + LASTS_S
 
     def reopened(self, chart: Chart, t_s: float, m_per_s: float) -> tuple[list[Word], np.ndarray]:
         """The hedged ground on which it still rules a gap out, and the cells that it has recent readings of."""
@@ -249,7 +249,7 @@ def with_bars(survey: Survey, known: Ground | None = None) -> HandheldMap:
         for kind, name, area in (*found, ("crevasse", "possible gaps", nothing if is_partial else ground.broken))
         if not area.is_empty
     ]
-    ruled_out = RuledOut(t_s=ground.t_s, area=ground.clear, stakes=read_stakes(moment))
+    ruled_out = RuledOut(t_s=ground.t_s, area=ground.clear, stakes=read_stakes(moment, ground))
     news = {"t_s": ground.t_s, "start": survey.start, "hazards": [*bars, *blank.hazards], "ruled_out": ruled_out}
     return blank.model_copy(update=news)
 

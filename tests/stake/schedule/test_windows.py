@@ -1,7 +1,6 @@
 """Radios on batteries sleep, and their stakes are still found."""
 
 import statistics
-from itertools import pairwise
 
 import pyarrow.parquet as pq
 import pytest
@@ -83,14 +82,12 @@ def test_two_halves_that_restart_apart_with_different_times_merge(tmp_path):
 def test_a_handheld_gets_its_map_from_sleeping_stakes_within_ten_rounds(tmp_path):
     team = {"id": "team", "at_s": 198 * ROUND_S, "x": 100.0, "y": 100.0}
     run = Watched(tmp_path, 208, handheld=[team], **HARDWARE)
-    clear = shapely.from_wkb(pq.read_table(run.out / "handhelds").sort_by("t_s")["clear"][-1].as_py())
-    shown = sum(shapely.contains_xy(clear, z.real, z.imag) for z in PLACES.values())
-    assert shown >= 12
-    pulsed = [
-        [each.round for each in wakes if each.round > 201 and each.output.payloads] for wakes in run.wakes.values()
-    ]
-    assert sum(len(rounds) > 1 for rounds in pulsed) >= shown
-    assert sum(later - first > 2 for rounds in pulsed for first, later in pairwise(rounds)) == 0
+    for row in pq.read_table(run.out / "handhelds").sort_by("t_s").to_pylist()[-3:]:
+        clear, number = shapely.from_wkb(row["clear"]), row["t_s"] // ROUND_S
+        shown = [name for name, z in PLACES.items() if shapely.contains_xy(clear, z.real, z.imag)]
+        assert len(shown) >= 12
+        for name in shown:  # sleepers' ground rests on words that they have just given
+            assert any(number - 4 < each.round <= number and each.output.payloads for each in run.wakes[name])
 
 
 def test_a_neighbour_that_is_busy_for_good_cannot_keep_a_radio_on_for_most_of_a_season():
