@@ -33,6 +33,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Five tests that two redraws broke](project/what-a-partial-list-redrew.md)
 - [Four tests that the redraw of format 8 left failing](project/what-format-8-redrew.md)
 - [Limits of any design, and what holds in their place](project/limits-of-any-design.md)
+- [Limits that a second reader agreed to, and two more arguments](project/agreed-limits-and-two-more.md)
 - [Open bugs, and their tests](project/open-bugs-and-their-tests.md)
 - [Packages by role, in the field's terms](project/regrouping.md)
 - [Realistic defaults](project/realistic-defaults.md)
@@ -103,6 +104,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [The defence against loops, off and on](localization/defence-against-loops.md)
 - [The defence against mirrors, off and on](localization/defence-against-mirrors.md)
 - [Thin ground has several causes](localization/thin-ground-has-several-causes.md)
+- [Thin ground is closed by its error](localization/thin-ground-is-closed-by-its-error.md)
 - [Two baselines on a scarce radio](localization/two-baselines-on-a-scarce-radio.md)
 - [Two long paths that agree](localization/two-long-paths-that-agree.md)
 - [Two rows a few metres apart](localization/two-rows-a-few-metres-apart.md)
@@ -111,6 +113,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [What a region must hold, and how far each row can go](localization/what-a-region-must-hold.md)
 - [What closes the stakes on hard ground](localization/what-closes-hard-ground.md)
 - [What the particles did not know](localization/honest-regions.md)
+- [Which guards protect something](localization/which-guards-protect-something.md)
 - [Why a livelier mesh gains so little](localization/a-livelier-mesh.md)
 
 ## GPS receivers
@@ -118,6 +121,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A crew enters a mark at the stake](receivers/entering-a-mark.md)
 - [A dispute lapsed, and did not spread](receivers/a-dispute-lapsed.md)
 - [A doubt that no record held](receivers/a-doubt-that-no-record-held.md)
+- [A faint miss of the mark](receivers/a-faint-miss-of-the-mark.md)
 - [A first fix is believed unchecked](receivers/a-first-fix-is-believed-unchecked.md)
 - [A first map waits for word, in a survey of any size](receivers/a-first-map-waits-for-word.md)
 - [A folded baseline passed for an offset between proven receivers](receivers/a-folded-baseline-passed-for-an-offset.md)
@@ -125,6 +129,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A halt outruns its claim](receivers/a-halt-outruns-its-claim.md)
 - [A kink between receivers](receivers/a-kink-between-receivers.md)
 - [A mark checks each receiver](receivers/marks.md)
+- [A new fleet uses no receiver that a mark has never proven](receivers/a-new-fleet-uses-no-unmarked-receiver.md)
 - [A receiver needs a witness](receivers/a-receiver-needs-a-witness.md)
 - [A receiver resumed from its own echo](receivers/a-receiver-resumed-from-its-own-echo.md)
 - [A receiver that vouched for nothing](receivers/a-receiver-that-vouched-for-nothing.md)
@@ -153,6 +158,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Silence acquitted a receiver](receivers/silence-acquitted-a-receiver.md)
 - [The default GPS error, against real stations](receivers/the-default-error-against-real-stations.md)
 - [The mesh as a witness to a fix](receivers/the-mesh-as-a-witness.md)
+- [The receivers' shared error moved the whole survey](receivers/a-shared-error-moved-the-whole-survey.md)
 - [Two hints of a shared offset close their districts](receivers/hints-of-a-shared-offset.md)
 - [Two of three receivers stay in doubt](receivers/two-of-three-receivers-stay-in-doubt.md)
 - [What lost fixes leave behind](receivers/scars-and-speed-after-a-gap.md)
@@ -171,6 +177,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A flood of bars silenced the stakes that carried it](faults/a-flood-of-bars-silenced-stakes.md)
 - [A group carried out of earshot](faults/a-group-carried-out-of-earshot.md)
 - [A heading that was measured elsewhere](faults/a-borrowed-heading.md)
+- [A last row on ice that is too fast](faults/a-last-row-on-fast-ice.md)
 - [A lean in a silence](faults/a-lean-in-a-silence.md)
 - [A move between two askings of a log](faults/a-move-between-a-logs-askings.md)
 - [A moved group's old baselines](faults/a-moved-groups-old-baselines.md)
@@ -188,6 +195,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A restarted mesh drifts ahead of its tie points](faults/a-restarted-crowd-drifts.md)
 - [A restarted peer accuses nobody](faults/a-restarted-peer-accuses-nobody.md)
 - [A roll call tells an outage of GPS from a cut](faults/a-roll-call-of-gps-stakes.md)
+- [A slip too small to be a move](faults/a-slip-too-small-to-be-a-move.md)
 - [A slip while the stakes were off](faults/a-slip-while-switched-off.md)
 - [A stake that vanished beside long-dead ones was never `lost`](faults/lost-beside-the-long-dead.md)
 - [A stake that was put back raised no `moved` alarm](faults/a-stake-that-was-put-back.md)
@@ -215,6 +223,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [No sprint after a storm](faults/no-sprint-after-a-storm.md)
 - [One move restarts a logged survey](faults/one-move-restarts-a-logged-survey.md)
 - [One stake's shift names the rest of its group](faults/a-shift-names-its-companions.md)
+- [One wild range raised `moved`](faults/one-wild-range-raised-moved.md)
 - [Only a stake's own ranges or fixes restart it](faults/only-its-own-ranges-restart-a-stake.md)
 - [Radios that come right](faults/radios-that-come-right.md)
 - [Reach stayed high after a long storm](faults/reach-after-a-long-storm.md)
@@ -240,13 +249,17 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A closed backbone](radio/a-closed-backbone.md)
 - [A crowd's checks used up its hubs' answers](radio/a-storm-of-answers.md)
 - [A jammed crowd starved itself](radio/a-jammed-crowd-starved-itself.md)
+- [A net on batteries, and listeners that never opened](radio/a-net-on-batteries.md)
+- [A newcomer on shared air](radio/a-newcomer-on-shared-air.md)
 - [A plain restart closed a crowd for 70 to 90 rounds](radio/a-restart-hushed-a-crowd.md)
 - [A recorded frame passed 29 hours later](radio/a-recording-passed-a-day-later.md)
 - [A second roll call kept a wiped crowd quiet](radio/a-second-roll-call.md)
 - [A silence that fed itself](radio/silence-that-fed-itself.md)
+- [A wiped crowd kept quiet over idle air](radio/a-hush-over-idle-air.md)
 - [Frames in other units passed the checksum](radio/frames-in-other-units.md)
 - [Handhelds starved the survey, so services now have shares](radio/handhelds-starved-the-survey.md)
 - [Links that cannot be ranged](radio/links-that-cannot-be-ranged.md)
+- [On shared air, a cold start is short of bytes and not of wakes](radio/a-cold-start-is-short-of-bytes.md)
 - [One flood, with an urgent class](radio/one-flood.md)
 - [One table of priorities shares the bytes](radio/one-table-of-priorities.md)
 - [One transmitter, which cannot pass the budget](radio/one-transmitter.md)
@@ -284,6 +297,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A wiped stake that was a turn ahead came back late](clocks/a-wiped-stake-that-was-a-turn-ahead-came-back-late.md)
 - [A wrong clock with a lost disk](clocks/lost-disk-and-wrong-clock.md)
 - [Age between rare fixes](clocks/age-between-rare-fixes.md)
+- [An epoch catches up](clocks/an-epoch-catches-up.md)
 - [Clocks that were wrong alike dated a survey for good](clocks/receivers-overrule-clocks.md)
 - [Evidence that an unproven clock dated](clocks/evidence-that-an-unproven-clock-dated.md)
 - [Guessed times outvoted sound clocks](clocks/guesses-outvoted-sound-clocks.md)
@@ -311,6 +325,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A log that ended in its padding counted as damaged](readings/a-log-that-ends-in-its-padding.md)
 - [A lower budget stranded readings](readings/a-lower-budget-stranded-readings.md)
 - [A new reading could take an old one's id](readings/the-range-in-a-readings-id.md)
+- [A reading is retold with its answer, and submissions are limited in sum](readings/retell-at-once.md)
 - [A reading started with two copies, and got more only after a timer](readings/overheard-copies.md)
 - [A reading was used before its answer](readings/using-a-reading-before-its-answer.md)
 - [A refill was forgotten, and a full disk could not be read](readings/a-refill-was-forgotten.md)
@@ -423,6 +438,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [An empty host opened its ground before it had its readings back](hosts/an-empty-host-opened-its-ground.md)
 - [An I/O error while disks were copied ended a host](hosts/an-io-error-while-disks-were-copied.md)
 - [An old `--data` folder replaced a lone host's newer disks](hosts/an-old-data-folder-replaced-newer-disks.md)
+- [An ousted machine acknowledged readings](hosts/a-forgotten-takeover.md)
 - [An upgraded run collected one reading under two ids](hosts/two-ids-after-an-upgrade.md)
 - [Answering `ask` on a busy host](hosts/asking-a-busy-host.md)
 - [Busy hosts](hosts/busy-hosts.md)
@@ -502,9 +518,11 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [The estimator's hot path](engines/the-hot-path.md)
 - [The sim deleted users' files](engines/the-sim-deleted-users-files.md)
 - [The world's randomness is hashed, not streamed](engines/hashed-randomness.md)
+- [Ticks, meetings and brief wakes](engines/ticks-and-brief-wakes.md)
 - [Two small seasons, and where the battery goes](engines/two-small-seasons.md)
 - [What a stake's process costs](engines/stake-processes.md)
 - [What goes wrong only after a long time](engines/long-runs.md)
+- [Where a battery goes](engines/where-a-battery-goes.md)
 - [Where the CPU goes in a whole run](engines/where-the-cpu-goes.md)
 
 ## The record and its checks
@@ -527,6 +545,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A second reading after the scheduler and the sprint](checking/a-second-reading-after-the-scheduler-and-the-sprint.md)
 - [A second reading of the tests after 0.10.0](checking/a-second-reading-of-the-tests-after-0.10.0.md)
 - [A short part passed for the whole one of its name](checking/short-parts-under-whole-names.md)
+- [A test of bookings and the office's sweep](checking/a-test-of-bookings-and-the-offices-sweep.md)
 - [A test of memory depended on the tests before it](checking/a-memory-test-that-depended-on-its-order.md)
 - [A torn copy is known by what its estimates came after](checking/estimates-count-what-they-follow.md)
 - [Auditing cuts and handhelds](checking/auditing-cuts-and-handhelds.md)
@@ -606,6 +625,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [New stakes beside a gap took back its `cut` alarms](crevasses/newcomers-took-back-a-cut.md)
 - [New stakes on a gap's rims lifted its bar](crevasses/new-stakes-lifted-a-gaps-bar.md)
 - [One glitch closed a third of a survey for a day](crevasses/a-glitch-that-looked-like-a-break.md)
+- [Ping before asking](crevasses/ping-before-asking.md)
 - [Planting more stakes closed a crevasse](crevasses/more-stakes-closed-a-crevasse.md)
 - [Remembering crevasses](crevasses/crevasse-inventory.md)
 - [Resetting the stakes to their grid closed a crevasse](crevasses/resetting-stakes-closed-a-crevasse.md)
@@ -620,6 +640,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [The inventory depended on what else was asked](crevasses/the-inventory-depended-on-the-question.md)
 - [Three ways in which a crevasse's ground was still clear](crevasses/three-ways-off-a-bar.md)
 - [Twelve results a day were too few for a short, slow crevasse](crevasses/a-range-an-hour.md)
+- [Two noisy steps passed for a tear](crevasses/two-noisy-steps-passed-for-a-tear.md)
 - [What an inspection lifts](crevasses/inspections.md)
 
 ## Maps and routes
@@ -709,6 +730,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A wipe hid a gap after a day](handhelds/a-wipe-hid-a-gap-after-a-day.md)
 - [An emulated handheld took late frames for fresh](handhelds/late-frames-passed-for-fresh.md)
 - [An unusable stake stood on clear ground for an hour, with no fault](handhelds/a-stake-that-never-gave-a-word.md)
+- [Bookings and sweeps](handhelds/bookings-and-sweeps.md)
 - [Clear ground is a lease](handhelds/clear-ground-is-a-lease.md)
 - [Gaps that opened while nobody could say so](handhelds/a-gap-that-opened-in-a-pause.md)
 - [Getting the map to a team by radio](handhelds/map-by-radio.md)
@@ -725,8 +747,10 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Stakes cannot doze under a standing handheld](handhelds/no-dozing-under-a-handheld.md)
 - [Stakes that no word knew of stood on clear ground](handhelds/stakes-that-no-word-knew-of.md)
 - [Teams that drive, and the ahead share](handhelds/teams-that-drive.md)
+- [The office's file reopens rough ice, so stakes can doubt more of it](handhelds/the-office-reopens-rough-ice.md)
 - [The rim's word goes inwards](handhelds/a-rims-word-goes-inwards.md)
 - [Two crevasses that handhelds missed](handhelds/crevasses-that-handhelds-miss.md)
+- [What a team is told, and how its trip is judged](handhelds/what-a-team-is-told.md)
 - [Words that found no bytes](handhelds/words-that-found-no-bytes.md)
 
 ## Real stakes and the office
@@ -788,12 +812,14 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [News of a stake that was added later stayed unmet](office/news-of-a-stake-added-later.md)
 - [News went with a restart, or waited though its route was back](office/news-was-lost-or-late.md)
 - [One real stake](office/one-real-stake.md)
+- [Readings reach the office in records, as cargo](office/daily-records-as-cargo.md)
 - [Rehearsing real devices](office/rehearsing-real-devices.md)
 - [Reset clocks undid a change of settings](office/a-reset-clock-undid-a-change.md)
 - [Some devices' files lacked keys of their fleet](office/devices-lacked-their-fleets-keys.md)
 - [Sound GGA sentences were refused, and empty ones taken](office/gga-fields.md)
 - [The battery's days assumed a sleep that never came](office/a-computer-that-never-slept.md)
 - [The jam after a gap](office/the-jam-after-a-gap.md)
+- [The office hears by sweeps](office/the-sweep.md)
 - [The office kept the old radios](office/the-office-kept-the-old-radios.md)
 - [The office knew that it lacked news, and still showed the ground as clear](office/missing-news-left-ground-clear.md)
 - [The office under faults](office/office-under-faults.md)
@@ -802,6 +828,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [The test of real stakes depended on the machine's load](office/real-stakes-started-late-in-a-test.md)
 - [Two offices' parts of one name and size passed for copies](office/two-offices-parts-of-one-size.md)
 - [Unsafe files are refused, and doubtful settings take the safer side](office/unsafe-files-are-refused.md)
+- [What a bit vouches for](office/what-a-bit-vouches-for.md)
 - [What one gateway can carry](office/a-gateways-roofline.md)
 
 ## Plans and input files
@@ -828,6 +855,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Exports replaced files by name](planning/exports-replaced-others-work.md)
 - [GDAL misread a NetCDF grid's axes](planning/netcdf-axes-were-misread.md)
 - [Ground metres on a map that is not true to scale](planning/map-scale.md)
+- [Ground on few links is closed](planning/ground-on-few-links-is-closed.md)
 - [Heights called `altitude` were dropped](planning/heights-under-another-name.md)
 - [Ids in CSV files](planning/ids-in-csv-files.md)
 - [Inputs that nothing checked](planning/inputs-that-nothing-checked.md)

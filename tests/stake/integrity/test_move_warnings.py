@@ -41,9 +41,10 @@ def test_a_mistaken_stake_at_a_storms_rim_restarts_nobody_and_closes_only_the_gr
     far = [name for name in net.places if name >= "8"]
     rounds = [(all(map(net.run(1).covered, net.places)), all(map(net.is_open, far))) for _ in range(50)]
     must(all(is_covered for is_covered, _ in rounds), "every stake is covered")
+    must({name for name, _ in lives(net) - before} == {"3,4"}, "no other stake restarts")
+    must(not moved_alarms(net), "no stake is named as moved")
     assert all(is_open for _, is_open in rounds)
-    assert {name for name, _ in lives(net) - before} == {"3,4"}
-    assert not moved_alarms(net) and net.is_open("3,4") and net.is_open("4,4")
+    assert net.is_open("3,4") and net.is_open("4,4")
 
 
 def test_a_false_alarm_among_stakes_without_a_place_names_and_restarts_no_other():
