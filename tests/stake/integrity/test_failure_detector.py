@@ -20,6 +20,7 @@ from icestake.stake.radio.outbox import Outbox
 from icestake.storage.memory import MemoryDisk
 from icestake.world.builtin import Layout, survey
 from icestake.world.scenario import load_scenario
+from tests.rates import must
 from tests.stake.net import MODEL, Net, grid, opened, sealed
 
 ROUND_S = 60
@@ -87,7 +88,7 @@ def test_a_storm_loses_only_the_stake_that_does_not_come_back(tmp_path, kind):
 
 def test_dead_links_lose_nobody(tmp_path):
     record, _ = run(tmp_path, lambda ids: [], 400, radio={"outage_share": 0.1})
-    assert not ever_lost(record)
+    must(not ever_lost(record), "no stake is named as lost")
     assert not [row for row in record.table("alarms").to_pylist() if row["kind"] == "cut"]
 
 
