@@ -1,6 +1,6 @@
 # The office hears by sweeps
 
-Entry: user-3
+Entry: user-3, R22
 
 **Problem.** Each stake sent its own renewal and each alarm its own parcel, hop by hop with answers. With 2,000 stakes a gateway, 32% of alarms arrived within an hour. Silent ground stayed clear for up to 2.5 hours, and the office's map had 0.42 of the full record's clear ground.
 The gradient, the queue, renewals and serials were last in `0f7f99ff`. Only their decoders remain, in `office/earlier`.

@@ -291,16 +291,26 @@ def test_a_stake_killed_or_frozen_from_outside_comes_back_with_an_empty_inbox(li
 
 def test_one_machine_uses_no_network_and_stakes_hold_only_their_own_files(live):
     unix = {f"socket:[{entry.split()[6]}]" for entry in Path("/proc/net/unix").read_text(errors="replace").splitlines()}
-    for pid, name in live.launched.family().items():
+
+    def open_in(pid):
         files = []
         for fd in Path(f"/proc/{pid}/fd").iterdir():
             with suppress(FileNotFoundError):
                 files += [os.readlink(fd)] if int(fd.name) > 2 else []
+        return files
+
+    for pid, name in live.launched.family().items():
+        files = open_in(pid)
+        for _ in range(3):  # a stake opens some for a moment, such as its own page map
+            time.sleep(0.1)
+            still = open_in(pid)
+            files = [file for file in files if file in still or file.startswith("socket:")]
         sockets = [file for file in files if file.startswith("socket:")]
         assert set(sockets) <= unix
         if name.startswith("stake "):
             assert len(sockets) == 1
-            assert all(f"/disks/{name[6:]}-" in file or file.endswith("/disks") for file in set(files) - set(sockets))
+            others = [file for file in set(files) - set(sockets) if f"/disks/{name[6:]}-" not in file]
+            assert all(file.endswith("/disks") for file in others), others
             assert len(os.listdir(f"/proc/{pid}/task")) == 1
             assert "pydantic" not in Path(f"/proc/{pid}/maps").read_text()  # which any reader of scenarios loads
 

@@ -96,8 +96,9 @@ def test_real_stakes_give_a_real_handheld_its_map_which_goes_blank_while_the_air
     (out / "team" / "at.txt").write_text(f"{X + 20},{Y + 30}")
     await_(lambda: np.allclose(read_handheld_map(out / "team" / "map.json").at, (X + 20, Y + 30), 0, 0.01))
     await_(lambda: not clear().is_empty)
+    await_(lambda: "reached the end of its route" in (tmp_path / "team.log").read_text())
     said = (tmp_path / "team.log").read_text()
-    assert "WARNING: you are on or beside uncertain ground" in said and "reached the end of its route" in said
+    assert "WARNING: you are on or beside uncertain ground" in said
     assert "office's bars" not in said
 
 
