@@ -52,6 +52,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [The scoreboard](project/the-scoreboard.md)
 - [Two faults that only the full survey showed](project/what-only-the-full-survey-showed.md)
 - [Two faults under the libraries' lowest versions](project/faults-under-the-lowest-versions.md)
+- [What bookings, sweeps and findings gained, cost and left](project/after-bookings-and-sweeps.md)
 - [What removing the causes of 0.10.0's bugs gained, cost and left](project/after-the-causes-of-0.10.0s-bugs.md)
 - [What the first fixes since 0.9.0 cost in CPU](project/cpu-of-the-fixes-since-0.9.0.md)
 - [What the fixes after 0.9.0 cost](project/what-the-fixes-after-0.9.0-cost.md)
@@ -542,6 +543,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A declared loss of 1% excused a lost rack's readings](checking/a-little-loss-excused-a-lost-rack.md)
 - [A negative age passed](checking/a-negative-age-passed.md)
 - [A path passed for a URI, and a damaged footer for sound](checking/paths-and-footers.md)
+- [A second reading after bookings and sweeps](checking/a-second-reading-after-bookings-and-sweeps.md)
 - [A second reading after the scheduler and the sprint](checking/a-second-reading-after-the-scheduler-and-the-sprint.md)
 - [A second reading of the tests after 0.10.0](checking/a-second-reading-of-the-tests-after-0.10.0.md)
 - [A short part passed for the whole one of its name](checking/short-parts-under-whole-names.md)
