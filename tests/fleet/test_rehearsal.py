@@ -90,7 +90,8 @@ def test_real_stakes_give_a_real_handheld_its_map_which_goes_blank_while_the_air
     assert np.hypot(estimate["x"] - x, estimate["y"] - y) < estimate["reach_m"] < 10
     assert "another `icestake air`" in CliRunner().invoke(main, ["air", str(path), "--out", str(out)]).output
 
-    running.pop(0).kill()
+    (air := running.pop(0)).kill()
+    air.wait()  # or it may still hold its ports, if the map is blank already
     await_(lambda: clear().is_empty)
     running.append(launch("air.log", "air", path, "--out", out))
     (out / "team" / "at.txt").write_text(f"{X + 20},{Y + 30}")
