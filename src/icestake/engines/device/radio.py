@@ -1,4 +1,4 @@
-"""The stake's side of the radio protocol of docs/device.md."""
+"""The stake's side of the radio protocol of docs/radio.md."""
 
 import logging
 import math
