@@ -4,28 +4,28 @@ from pathlib import Path
 
 JOURNAL = Path(__file__).parent
 
-KEY_DECISIONS = [
-    "main-job",
-    "the-floors-of-the-open-share",
-    "textbook-nbp-is-not-enough",
-    "aligned-particles-against-reweighting-and-intersection",
-    "particles-against-gaussians-per-bit",
-    "local-frames-against-path-distances",
-    "mirror-log-odds",
-    "one-error-model",
-    "each-doubt-once",
-    "slack-in-a-silence",
-    "a-first-map-waits-for-word",
-    "close-on-evidence",
-    "clear-ground-is-a-lease",
-    "one-schedule",
-    "who-acknowledges",
-    "keys-across-hosts",
-    "one-reconciliation",
-    "gateways",
-    "stake-processes",
-    "limits-of-any-design",
-]
+KEY_DECISIONS = {
+    "main-job": "The open share is the one number, and counts only if every promise holds.",
+    "textbook-nbp-is-not-enough": "Belief propagation cannot start from a few receivers, so geometry goes first.",
+    "local-frames-against-path-distances": "A first place comes from chained local maps.",
+    "aligned-particles-against-reweighting-and-intersection": "Particles share noise, so loops add no confidence.",
+    "floating-mesh-and-momentum": "The mesh holds only the shape, so ice that drifts evenly costs no messages.",
+    "mirror-log-odds": "Evidence for one side travels under its source's name, and counts once.",
+    "one-error-model": "A region is a sum of named errors.",
+    "slack-in-a-silence": "A silent region uses up its margin before it grows.",
+    "marks": "The crew's own fix is the one witness that receivers do not share.",
+    "only-its-own-ranges-restart-a-stake": "A neighbour's word can close ground, but is never evidence.",
+    "one-table-of-priorities": "One scheduler spends all bytes, and each service has a guaranteed share.",
+    "a-closed-backbone": "In a crowd, only a few stakes speak for the rest.",
+    "radios-that-sleep": "Neighbours share short windows in which to listen.",
+    "close-on-evidence": "Ground closes before a crevasse is recognised.",
+    "bookings-and-sweeps": "A handheld shows only fresh good news, so silence closes ground.",
+    "the-sweep": "Words merge on their way to a gateway, and only changes travel whole.",
+    "who-acknowledges": "A reading counts once it is on two disks.",
+    "keys-across-hosts": "Most of five machines grant each key.",
+    "a-table-of-cases-and-rates": "Tests judge the record, and luck is held to a rate.",
+    "limits-of-any-design": "A harm is a bug unless no design could avoid it.",
+}
 
 TOPICS = {
     "project": "Targets, structure and testing",
@@ -62,7 +62,9 @@ def index() -> str:
         "",
         "## Key decisions",
         "",
-        *(item(entries[name]) for name in KEY_DECISIONS),
+        "These twenty shaped today's design. Read them in this order.",
+        "",
+        *(f"{item(entries[name])}. {decision}" for name, decision in KEY_DECISIONS.items()),
     ]
     for folder, heading in TOPICS.items():
         lines += ["", f"## {heading}", "", *sorted(map(item, (JOURNAL / folder).glob("*.md")), key=str.casefold)]

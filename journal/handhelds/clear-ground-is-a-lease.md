@@ -1,5 +1,7 @@
 # Clear ground is a lease
 
+[Bookings and sweeps](bookings-and-sweeps.md) have since replaced this design.
+
 It left an outage's first two rounds, which I took for a limit. [Listeners that pool their silence](listeners-pool-their-silence.md) mend those, and replace the sums below.
 
 **The problem.** A handheld showed ground until bad news came, and an outage held that news up for 20 rounds before any stake noticed ([the history](handhelds-after-restarts.md)).

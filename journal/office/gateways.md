@@ -1,5 +1,7 @@
 # Gateways: getting what stakes know to an office
 
+[The sweep](the-sweep.md) and [daily records](daily-records-as-cargo.md) have since replaced the reports and queues of this design.
+
 Twenty real stakes saw a 2 m gap in five minutes, and nobody could have known: no data left the ice, and no field tool took a real stake's files.
 All figures are single runs of `python -m benchmarks.gateways`.
 
