@@ -19,19 +19,22 @@ COLLECT_EVERY_ROUNDS = 100
 
 
 class Load(Clients):
-    def __init__(self, site: Site, collects: bool) -> None:
+    def __init__(self, site: Site, collects: bool, submitters: int = SUBMITTERS) -> None:
         (out := site.root / "clients" / uuid.uuid4().hex).mkdir(parents=True)
         super().__init__(foresee(Path(site.plan.scenario)), out, site.open_runs, site.survey_s)
-        self._speedup, self._collects = site.plan.speedup, collects
+        self._speedup, self._collects, self._submitters = site.plan.speedup, collects, submitters
 
     def __enter__(self) -> "Load":
-        for act in [self._submit] * SUBMITTERS + [self._ask] + [self._collect] * self._collects:
+        for act in [self._submit] * self._submitters + [self._ask] + [self._collect] * self._collects:
             self._loops.append(self._pool.submit(self._repeat, act, random.Random()))
         return self
 
-    def wait(self) -> None:
+    def left_s(self) -> float:
         """Until just before the survey ends."""
-        time.sleep(max(self._truth.ends_s[-3] - self._now_s(), 0) / self._speedup)
+        return max(self._truth.ends_s[-3] - self._now_s(), 0) / self._speedup
+
+    def wait(self) -> None:
+        time.sleep(self.left_s())
 
     def _send(self, one: Submission, folder: Path, timeout_s: float) -> None:
         super()._send(one, folder, timeout_s * AUDIT_SPEEDUP / self._speedup)

@@ -56,6 +56,12 @@ class Site:
         """Those whose hosts take clients, or did when they were killed. A spare hides the host that it replaces."""
         return list({path.parent.name: path.parent for path in sorted(self.root.glob("*/*/control.json"))}.values())
 
+    def folders(self) -> tuple[list[Path], list[Path]]:
+        """Of the machines that ran the hosts in the end, and of those that were lost."""
+        hosts = range(self.plan.hosts)
+        lost = [self.run(host) for host in hosts if self.run(host, True).exists()]
+        return [self.run(host, self.run(host, True).exists()) for host in hosts], lost
+
     def survey_s(self, unix_s: float | None = None) -> float:
         return ((unix_s or time.time()) - self.plan.start_at) * self.plan.speedup
 

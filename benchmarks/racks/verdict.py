@@ -19,15 +19,18 @@ HOST_FIGURES = "peak_memory_bytes", "worst_lag_wall_s", "skipped_rounds", "frame
 
 
 def judge_site(site: Site) -> Findings:
-    """The audit gets every folder. The commands are also tried without those of the lost racks."""
-    found, scenario, hosts = Findings(), Path(site.plan.scenario), range(site.plan.hosts)
-    lost = [site.run(host) for host in hosts if site.run(host, True).exists()]
-    present = [site.run(host, site.run(host, True).exists()) for host in hosts]
-    listed = site.root / "readings.csv"
+    try_commands(site, found := Findings())
+    audit(site, found)
+    return found
+
+
+def try_commands(site: Site, found: Findings) -> None:
+    """Without the folders of the lost machines."""
+    (present, lost), listed = site.folders(), site.root / "readings.csv"
     for verb, options, code in (
         ("status", [], 0),
         ("check", ["--faults", site.faults], 0),
-        ("readings", ["--out", listed], int(bool(lost))),
+        ("readings", ["--out", listed], int(len(lost) > 1)),
     ):
         began_s = time.monotonic()
         with (site.root / f"{verb}.txt").open("w") as log:
@@ -36,14 +39,18 @@ def judge_site(site: Site) -> Findings:
         if ended.returncode != code:
             found.add(f"racks.{verb}", f"exit {ended.returncode}; see {log.name}")
     _measure_hosts(present + lost, found)
-    judge(scenario, present + lost, site.faults, unite_histories(site), found, ("ask", "submit"))
     if lost:
         readings = {reading for reading, _ in durable.read_rows(listed)}
-        acknowledged = durable.read_acks(Record(lost, Truth(scenario)), Findings())
+        acknowledged = durable.read_acks(Record(lost, Truth(Path(site.plan.scenario))), Findings())
         found.figures["acknowledged by the lost racks"] = len(acknowledged)
         for reading in acknowledged.keys() - readings:
             found.add("racks.lost", f"{reading} went with its rack")
-    return found
+
+
+def audit(site: Site, found: Findings) -> None:
+    """With every folder."""
+    present, lost = site.folders()
+    judge(Path(site.plan.scenario), present + lost, site.faults, unite_histories(site), found, ("ask", "submit"))
 
 
 def _measure_hosts(runs: list[Path], found: Findings) -> None:
