@@ -32,13 +32,15 @@ def judge(
     verbs: Sequence[str] = VERBS,
 ) -> None:
     """The history must have a success of each of the `verbs`."""
-    with tempfile.TemporaryDirectory() as folder:  # first, since this also converts a killed host's journals
+    with tempfile.TemporaryDirectory() as folder:
         if not durable.says_only_lost((export := durable.export(runs, file := Path(folder) / "readings.csv")).stderr):
             export.check_returncode()
         listed = {reading for reading, _ in durable.read_rows(file)}
         disks, copies = durable.read_disks(file, found), durable.read_copies(file)
         calls = map(json.loads, history.read_text().splitlines() if history else [])
         means = check_normal_points(file, {call["key"] for call in calls if call["verb"] == "submit"}, found)
+    command = ["icestake", "check", *runs, "--json", *(["--faults", declared] if declared else [])]
+    reply = subprocess.run(command, capture_output=True, text=True)  # it turns a killed host's journals into Parquet
     record = Record(runs, truth := Truth(scenario))
     read_faults(record, declared, found)
     check_form(record, found)
@@ -67,8 +69,6 @@ def judge(
             if f"{verb} exit 0" not in found.figures["calls"]:
                 found.add("clients.idle", f"no {verb} succeeded, so its promises were not tried")
 
-    command = ["icestake", "check", *runs, "--json", *(["--faults", declared] if declared else [])]
-    reply = subprocess.run(command, capture_output=True, text=True)
     if not reply.stdout:
         found.add("check.refused", reply.stderr[-500:])
         return

@@ -8,6 +8,8 @@ import numpy as np
 
 from benchmarks.fleet.site import Fleet
 from benchmarks.fleet.watch import PULSE_S
+from icestake.world.builtin.scenarios import ROUND_S
+from icestake.world.schedule import SLOTS
 
 _SURELY_S = 5 * PULSE_S  # after its last pulse, by when a machine has stopped
 _PAUSE_S = 5.0
@@ -29,7 +31,7 @@ def outages(fleet: Fleet, notes: Path) -> list[Outage]:
         firsts_s = [fleet.reports(machine)[0]["first_s"] for machine in machines]
         for machine, first_s, next_s in zip(machines, firsts_s, [*firsts_s[1:], np.inf], strict=True):
             took, lost = (fleet.plan.start_at + each / fleet.plan.speedup for each in (first_s, next_s))
-            stops = [Outage(host, *each) for each in _stops(notes, machine) if took < each[1] < lost]
+            stops = [Outage(host, *each) for each in _stops(fleet, notes, machine) if took < each[1] < lost]
             found += [each for each in stops if each.ended < lost]
             if np.isfinite(lost):  # one that was only cut off stopped by itself
                 stopped = fleet.plan.start_at + fleet.reports(machine)[-1]["last_s"] / fleet.plan.speedup
@@ -38,9 +40,11 @@ def outages(fleet: Fleet, notes: Path) -> list[Outage]:
     return sorted(found, key=lambda each: each.began)
 
 
-def _stops(notes: Path, machine: int) -> Iterator[tuple[str, float, float]]:
+def _stops(fleet: Fleet, notes: Path, machine: int) -> Iterator[tuple[str, float, float]]:
+    """A host dates its wakes up to a slot ahead of the clock."""
+    off_s = _SURELY_S + ROUND_S / SLOTS / fleet.plan.speedup
     lives = [np.loadtxt(path, ndmin=1) for path in sorted(notes.glob(f"{machine}-*.pulses"))]
     for pulses, launched in zip(lives, [*(each[0] for each in lives[1:]), np.inf], strict=True):
         for last in np.flatnonzero(np.diff(pulses) > _PAUSE_S):
-            yield "pause", float(pulses[last]) + _SURELY_S, float(pulses[last + 1]) - _SURELY_S
-        yield "crash", float(pulses[-1]) + _SURELY_S, float(launched)
+            yield "pause", float(pulses[last]) + off_s, float(pulses[last + 1]) - _SURELY_S
+        yield "crash", float(pulses[-1]) + off_s, float(launched)

@@ -14,6 +14,7 @@ from benchmarks.audit.record import Record
 from benchmarks.audit.truth import Truth
 from benchmarks.racks.load import unite_histories
 from benchmarks.racks.site import ICESTAKE, Site
+from icestake.record.journal import recover_where_possible
 
 HOST_FIGURES = "peak_memory_bytes", "worst_lag_wall_s", "skipped_rounds", "frames_late", "packets_lost"
 
@@ -40,6 +41,7 @@ def try_commands(site: Site, found: Findings) -> None:
             found.add(f"racks.{verb}", f"exit {ended.returncode}; see {log.name}")
     _measure_hosts(present + lost, found)
     if lost:
+        recover_where_possible(lost)  # their last acknowledgements are in their journals
         readings = {reading for reading, _ in durable.read_rows(listed)}
         acknowledged = durable.read_acks(Record(lost, Truth(Path(site.plan.scenario))), Findings())
         found.figures["acknowledged by the lost racks"] = len(acknowledged)

@@ -28,12 +28,13 @@ class Overview:
     def __init__(self, network: Network, majority: Majority, has_spares: bool) -> None:
         self._network, self._majority, self._has_spares = network, majority, has_spares
         self._silence_s = max(majority.lease_s, _LEAST_SILENCE_S)
-        self._listening_s = self._looked_s = network.clock()
+        self._listening_s = self._awake_s = self._looked_s = network.clock()
         self._named: set[int] = set()
 
     def work(self, is_running: bool) -> None:
         if (now_s := self._network.clock()) - self._looked_s < _LOOK_EVERY_S:
             return
+        self._looked_s = now_s
         if self._is_running_again(now_s) or not is_running:
             return
         dead = set(np.flatnonzero(self._are_dead()).tolist())
@@ -70,9 +71,9 @@ class Overview:
 
     def _is_running_again(self, now_s: float) -> bool:
         """After a pause of its own, it listens afresh."""
-        if was_paused := now_s - self._looked_s > self._silence_s / 2:
+        if was_paused := now_s - self._awake_s > self._silence_s / 2:
             self._listening_s = now_s
-        self._looked_s = now_s
+        self._awake_s = now_s
         return was_paused
 
     def _are_dead(self) -> np.ndarray:
