@@ -40,6 +40,7 @@ CAUSES = {
     "long_radios": "the radios around it all read long, or short",
     # The ice.
     "slip": "the ice may have slipped while its links went unchecked",
+    "block_slip": "a block of ice near it has lately slipped a few metres, and it may stand on that",
     "lag": "the ice may be shearing faster than the stakes can follow",
     "detachment": "its block of ice may be parting from the GPS stakes",
     "tilt": "it has no live altimeter, and the ice may have tilted its links",

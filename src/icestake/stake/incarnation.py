@@ -112,10 +112,12 @@ class Incarnation:
         ledger.copies.is_lost = alarms.is_lost
         self.locator = locator = Locator(neighbours, anchors, outbox, ledger, alarms, disk, model, without, now_s, move)
         self.belief, self.displacement, self._isolation = locator.belief, locator.displacement, locator.isolation
+        if not model.replayed:
+            relay.subscribe(locator.slips.flood, self._hear_of_slips)
         self._beat = Beat(neighbours, anchors.beacons, tag(own), model)
         self._rousing = wire.rousing(own, framer.max_body > framer.whole_body)
         parts = neighbours, outbox, ledger, self._crowd, anchors, self.belief, locator.censor, self.displacement
-        self._reception = Reception(*parts, self._isolation, model, hears_beliefs="particles" not in without)
+        self._reception = Reception(*parts, self._isolation, locator.slips, model, "particles" not in without)
 
     def take_altitude(self, altitude_m: float) -> None:
         self._framer.altitude = code = wire.altitude_code(altitude_m)
@@ -223,6 +225,10 @@ class Incarnation:
     def _hear_disputes(self, body: bytes, now_s: float) -> None:
         self.anchors.disputes.hear(body, now_s)
         self._planner.rouse(Effort.THOUGHT)
+
+    def _hear_of_slips(self, body: bytes, now_s: float) -> None:
+        if self.locator.slips.hear(body, now_s):
+            self._planner.rouse(Effort.THOUGHT)
 
     def hear_briefly(self, frames: Sequence[Frame]) -> Sequence[Frame]:
         """In a wake that the survey sleeps through. Returns the frames that are left for it."""

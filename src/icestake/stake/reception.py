@@ -7,6 +7,7 @@ from icestake.stake.bp.belief import Belief
 from icestake.stake.bp.censor import Censor
 from icestake.stake.integrity.displacement import DisplacementMonitor
 from icestake.stake.integrity.isolation import IsolationMonitor
+from icestake.stake.integrity.slip_notice import SlipNotice
 from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.ledger.records import age_s
 from icestake.stake.model import Model
@@ -37,6 +38,7 @@ class Reception:
         censor: Censor,
         displacement: DisplacementMonitor,
         isolation: IsolationMonitor,
+        slips: SlipNotice,
         model: Model,
         hears_beliefs: bool,
     ) -> None:
@@ -60,6 +62,7 @@ class Reception:
             wire.STRETCH: anchors.frame.stretch.hear,
             wire.MOVED: displacement.hear_warning,
             wire.ADRIFT: isolation.hear,
+            wire.SLIP: lambda _, body: slips.hear(body, neighbours.heard_s),
         }
 
     def meet(self, now_s: float, messages: Sequence[wire.Message]) -> list[Peer]:

@@ -9,6 +9,7 @@ from collections import deque
 
 from icestake.stake.gnss.receiver import Receiver, Track, slow_m2
 from icestake.stake.gnss.speedometer import Speedometer
+from icestake.stake.gnss.steps import Steps
 from icestake.stake.model import Model
 from icestake.stake.ports import Fix
 
@@ -41,7 +42,7 @@ class FixGate:
         self._repeats = 0
         alike = math.erf(GRID_M / math.sqrt(8.0) / max(model.sheet.gps.sigma_m, 0.01)) ** 2
         self._frozen_repeats = max(math.floor(math.log(FLUKE) / math.log(alike)), 1)
-        self._scatter, self.speedometer = Scatter(model), Speedometer(model)
+        self._scatter, self.speedometer, self.steps = Scatter(model), Speedometer(model), Steps(model)
 
     @property
     def frozen_at(self) -> complex | None:
@@ -87,6 +88,7 @@ class FixGate:
             fix = fix._replace(t_s=t_s)
             excess_m2 = self._scatter.excess_m2(fix)
             taker = self._sort(fix, doubt_m**2 + excess_m2)
+            self.steps.take(fix, doubt_m**2 + excess_m2, self.speedometer.bound_m_per_s)
             taker.unstated_m2 = LASTING * excess_m2
             self._exposed, self._gap_s = taker if model.bound_m_per_s * gap_s > self._slight_m else None, gap_s
             if taker is self.current:

@@ -33,7 +33,7 @@ class Station:
         self._beacons, self._model, self._screen = beacons, model, FixGate(model)
         self.mark = MarkCheck(model, mark)
         self._state = FaultState(self._screen, self.mark, beacons, model)
-        self.speedometer = self._screen.speedometer
+        self.speedometer, self.steps = self._screen.speedometer, self._screen.steps
         self.fitted = False  # it has a receiver, sound or not
         self.tie_m2: float | None = None  # the doubt about its links, once other GPS stakes have checked them
         self.least_tie_m = 0.0  # an error in all its links, which every baseline to it inherits

@@ -115,6 +115,14 @@ class DisplacementMonitor:
         """Whether a peer says that this stake may have been moved with it, or its own links give a first doubt."""
         return self._news.is_warned or self._is_stranded
 
+    @property
+    def stepped_m(self) -> float:
+        """The largest step of its links, if several have stepped while others hold, as on a gap's bank; else 0."""
+        broken = self._broken_m
+        stepped = broken.keys() - self._excused - self._returned - self._strangers.keys()
+        is_bank = sum(map(self._has_taken_break, stepped)) >= RIM_SIGNS and len(self._sound - broken.keys()) > 0
+        return max(abs(change_m) for _, change_m in broken.values()) if is_bank else 0.0
+
     def take(self, now_s: float, results: list[tuple[Peer, float]]) -> None:
         """Call it before the results have changed the links."""
         for peer, range_m in results:

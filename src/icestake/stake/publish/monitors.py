@@ -26,7 +26,7 @@ OWN_FIX = 0.8  # a GPS stake publishes its own track if that is this much sharpe
 
 # What `StakeConfig.without` can switch off. The last five act in `Publisher` and `Locator`.
 MONITORS: tuple[str, ...] = (*DOUBTS, "bias", "worst_fault", "weak_joint", "tilt", "neck", "unexcluded", "dispute")
-MONITORS += ("obstacle", "mixed_links", "new_place")
+MONITORS += ("obstacle", "mixed_links", "new_place", "block_slip")
 MONITORS += ("unchecked_receivers", "unranged", "moved_group", "moved", "adrift")
 
 
@@ -42,7 +42,7 @@ class Monitors:
         self._has_bias = without.isdisjoint(("alignment", "bias"))
         self._is_tied = True
 
-    def draw(self, now_s: float, is_meshed: bool, tilt_m: float) -> Drawn:
+    def draw(self, now_s: float, is_meshed: bool, tilt_m: float, slipped_m: float) -> Drawn:
         """It `is_meshed` if it has modes that fixes tie to the world. `tilt_m` is `slack.tilt_m`."""
         belief, anchors, fix = self._belief, self._anchors, self._anchors.own_fix
         if not is_meshed:
@@ -63,6 +63,7 @@ class Monitors:
             ("tilt", Effect.WIDENING, tilt_m),
             ("neck", Effect.WIDENING, not fix and neck.play_m(anchors.images)),
             ("unexcluded", Effect.WIDENING, anchors.unexcluded_m(now_s)),
+            ("block_slip", Effect.WIDENING, slipped_m),
             ("dispute", Effect.OFFSET, anchors.disputes.offset_m),
             ("obstacle", Effect.OFFSET, not fix and neck.offset_m),
             ("obstacle", Effect.WITHHOLDING, neck.is_free(belief.confirmed) and math.inf),

@@ -50,6 +50,7 @@ class Publisher:
         self._is_silent = False  # `_last` moves and grows as for a silence
         self._reseated = -1
         self.tilt_m = 0.0  # the last fresh region's allowance for fixed altitudes
+        self.slipped_m = 0.0  # see `SlipNotice.held_m`
         self._fastest_m_per_s = model.bound_m_per_s  # the highest bound that any region has grown by
         self._first_s = math.inf  # of this life's first estimate
         self._headroom, self._open = Headroom(model, self._silent_s), (-math.inf, 0.0)  # as of this newest fix
@@ -189,7 +190,7 @@ class Publisher:
         if is_meshed := bool(belief.modes) and not belief.mirrored and belief.modes[0].age_s >= 0:
             velocity, growth = self._velocity(now_s)
         self.tilt_m = slack.tilt_m(model.sheet.terrain, self._fastest_m_per_s * now_s)
-        drawn = self._fresh_drawn = monitors.draw(now_s, is_meshed, self.tilt_m)
+        drawn = self._fresh_drawn = monitors.draw(now_s, is_meshed, self.tilt_m, self.slipped_m)
         lobes, cause, self.withheld, spread_m = region(drawn.lobes, drawn.findings, lambda: monitors.bounds(now_s))
         if cause.effect is Effect.WITHHOLDING:
             velocity, growth, self._fresh_drawn = 0.0j, bound, Drawn("rough place", lobes, [cause])

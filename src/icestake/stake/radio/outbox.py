@@ -12,6 +12,7 @@ _RANK = {
     wire.MOVED: -9.0,  # two bytes, and worth repeating ahead of anything
     wire.ADRIFT: -9.0,
     wire.DISPUTE: -9.0,
+    wire.SLIP: -9.0,
     wire.INVITATION: -1.0,
     wire.RANGES: 0.0,
     wire.PATCH: 1.0,

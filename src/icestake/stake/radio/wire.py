@@ -34,7 +34,7 @@ assert ADDRESS_BYTES == 6
 
 LEDGER, RANGES, PATCH, BEACONS, BASELINES, TIE_POINT, BELIEF, POSE, HAND, MOVED, INVITATION, ERA = range(12)
 STRETCH, ADRIFT, TIME, MISSING = range(12, 16)
-DISPUTE = 17
+DISPUTE, SLIP = 17, 23
 BOOKING = 0x30
 CALL, TIMETABLE = 0x40, 0x41  # these sections come before all others, where a radio can see them
 EVERYONE = 0xFF  # in a call

@@ -20,6 +20,7 @@ from icestake.stake.integrity.displacement import DisplacementMonitor, Move
 from icestake.stake.integrity.isolation import IsolationMonitor
 from icestake.stake.integrity.move_alarm import MoveAlarm
 from icestake.stake.integrity.range_bias import RangeBias
+from icestake.stake.integrity.slip_notice import SlipNotice
 from icestake.stake.ledger.disk import Disk
 from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS, Ledger
 from icestake.stake.model import Model
@@ -67,6 +68,7 @@ class Locator:
         )
         self._kept_jump = RangeBias(self.displacement, disk, now_s, move is not None)
         self.isolation = IsolationMonitor(neighbours, anchors.beacons, outbox, model)
+        self.slips = SlipNotice(self._address, outbox, model)
         self.censor = Censor(belief, anchors, outbox, model, self._address, always="censoring" in without)
         if ledger.evidence_s is None:  # so that age keeps counting even if this life stores nothing else
             save_checkpoint(disk, now_s, now_s, model)
@@ -86,6 +88,7 @@ class Locator:
 
     def take_fixes(self, fixes: Sequence[Fix], now_s: float) -> None:
         self._anchors.take_fixes(fixes, now_s)
+        self.slips.tell_of_fixes(self._anchors.station.steps.pop(), now_s)
         self._alarms.set(self._address, "gps", self._receiver_alarm.update())
         self._alarms.set(self._address, "speed", self._anchors.station.outruns_bound)
         self._alarms.set(self._address, "unproven", self._anchors.station.is_unproven)
@@ -97,7 +100,9 @@ class Locator:
         belief.errors.radio_came_right = self.displacement.has_come_right(now_s)
         self._kept_jump.update()
         anchors.station.least_tie_m = belief.errors.radio_jump_m * self._kept_jump.is_recalled
-        if needs_evidence:
+        self.slips.tell_of_links(self.displacement.stepped_m, now_s)
+        held_m, self.publisher.slipped_m = self.publisher.slipped_m, self.slips.held_m(now_s)
+        if needs_evidence or self.publisher.slipped_m > held_m:
             belief.errors.expire()
         belief.update(now_s, anchors.update(now_s))
         is_firm = len(belief.modes) == 1 and belief.modes[0].bound_m < FIRM_SIGMAS * self._model.link_sigma_m
