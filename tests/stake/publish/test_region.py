@@ -39,7 +39,7 @@ def publisher(modes, model=MODEL, mirrored=False, behind_neck=False, fixed_s=mat
     beacons.table[0, :PATH] = 0.0
     station = SimpleNamespace(unchecked=False)
     anchors = SimpleNamespace(beacons=beacons, station=station, behind_neck=behind_neck, own_fix=None, receiver=None)
-    anchors.unexcluded_m = lambda now_s: 0.0
+    anchors.unexcluded_m, anchors.behind = lambda now_s: 0.0, 0j
     anchors.is_vouched, anchors.disputes = lambda now_s: True, SimpleNamespace(offset_m=0.0)
     anchors.frame, anchors.images = SimpleNamespace(may_be_mixed=False, is_wary=False), [Gaussian(0j, 0.0, 0j)]
     anchors.neck = SimpleNamespace(offset_m=0.0, play_m=lambda images: 0.0, is_free=lambda is_confirmed: False)

@@ -106,6 +106,11 @@ class Anchors:
         """See `Station.is_vouched`."""
         return self.station.is_vouched(now_s, self.baselines.to_fellows)
 
+    @property
+    def behind(self) -> complex:
+        """See `Unexcluded.behind`. It is as of the last `unexcluded_m`."""
+        return self._unexcluded.behind
+
     def unexcluded_m(self, now_s: float) -> float:
         """See `Unexcluded.error_m`."""
         return self._unexcluded.error_m(now_s, self.baselines.to_fellows, self.frame.thin or self._neighbours.sparse)

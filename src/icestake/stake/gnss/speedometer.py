@@ -29,6 +29,7 @@ ROUGHEST = 2.5  # a line may leave so many times the variance of the fixes
 PLAIN_JUMP = 6.0  # a jump that leaves so many of those variances less than the line is not even a suspicion
 FASTEST_ICE_M_PER_S = 50.0 / DAY_S  # Jakobshavn Isbrae reached 46 m a day in 2012 (Joughin et al. 2014)
 OPEN = 1.65  # deviations over the receivers' mean speed that their fixes leave open: 95% on that side
+SHOWN = 2.5  # deviations over `CLEAR` bounds from which the receivers' mean velocity moves a place, and fully one later
 MEMORY_S = DAY_S / 4  # older fixes hardly hold a track back
 ROUNDED = 0.1  # of a track's variance: the most that its code on the air adds
 
@@ -108,8 +109,8 @@ class Speedometer:
         return speed, deviations if is_likely and by_jump_m2 <= 0.0 else 0.0
 
 
-def open_m_per_s(model: Model, tracks: Sequence[Track], since_s: float) -> float:
-    """The highest speed that these receivers' fixes leave open, if they began by `since_s`; or 0 if within the bound.
+def pooled(model: Model, tracks: Sequence[Track], since_s: float) -> tuple[complex, float]:
+    """The velocity that these receivers' fixes show together, if they began by `since_s`, and its deviation.
 
     A track's velocity is that of a plain line, shrunk towards the prior by a gain. The data sheet gives that gain,
     and the track's own deviation bounds it, which matters if the receiver began at another time.
@@ -125,10 +126,16 @@ def open_m_per_s(model: Model, tracks: Sequence[Track], since_s: float) -> float
         if gain > 0.0:
             weight = gain / (prior * max(1.0 - gain, 1e-6))
             velocity, precision = velocity + weight * track.velocity / gain, precision + weight
-    speed = FASTEST_ICE_M_PER_S
-    if precision:
-        shared = min(_wandered(model, longest_s) * gps.shared_sigma_m**2, len(tracks) / precision)
-        speed = min(abs(velocity) / precision + OPEN * math.sqrt(1.0 / precision + shared), speed)
+    if not precision:
+        return 0j, math.inf
+    shared = min(_wandered(model, longest_s) * gps.shared_sigma_m**2, len(tracks) / precision)
+    return velocity / precision, math.sqrt(1.0 / precision + shared)
+
+
+def open_m_per_s(model: Model, tracks: Sequence[Track], since_s: float) -> float:
+    """The highest speed that their fixes leave open, or 0 if that is within the bound."""
+    velocity, sigma = pooled(model, tracks, since_s)
+    speed = min(abs(velocity) + OPEN * sigma, FASTEST_ICE_M_PER_S)
     return speed if speed > CLEAR * model.bound_m_per_s else 0.0
 
 
@@ -140,8 +147,19 @@ def lag_m(model: Model, tracks: Sequence[Track], since_s: float) -> float:
     if not tracks or (excess := open_m_per_s(model, tracks, since_s) - model.bound_m_per_s) <= 0.0:
         return 0.0
     unlearnt = median(each.speed_sigma for each in tracks) / (SPEED_PRIOR * model.bound_m_per_s)
-    age_s = min(max(max(each.t_s for each in tracks) - since_s, 0.0), MEMORY_S)
-    return excess * min(unlearnt, 1.0) ** 2 * 0.5 * age_s
+    return excess * min(unlearnt, 1.0) ** 2 * 0.5 * _age_s(tracks, since_s)
+
+
+def shown_lag(model: Model, tracks: Sequence[Track], since_s: float) -> complex:
+    """How far they trail the ice and which way, if their fixes together show that it outruns the bound; else 0."""
+    velocity, sigma = pooled(model, tracks, since_s)
+    if (share := min((abs(velocity) - CLEAR * model.bound_m_per_s) / sigma - SHOWN, 1.0)) <= 0.0:
+        return 0j
+    return share * (velocity - sum(each.velocity for each in tracks) / len(tracks)) * 0.5 * _age_s(tracks, since_s)
+
+
+def _age_s(tracks: Sequence[Track], since_s: float) -> float:
+    return min(max(max(each.t_s for each in tracks) - since_s, 0.0), MEMORY_S)
 
 
 def _speed_variance(model: Model, span_s: float, step_s: float) -> float:

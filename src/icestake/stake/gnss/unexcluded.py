@@ -2,7 +2,8 @@
 
 One is their lag behind ice that outruns its bound. Another is a small offset that their marks have faintly shown. The
 last is an offset that unproven anchors may share on thin ground, where only a settled mesh can show it. The published
-region is wider meanwhile, and nothing else changes: as a doubt in the beacons it would blunt the tests.
+region is wider meanwhile, and moved on by a lag that the fixes show. Nothing else changes: as a doubt in the beacons it
+would blunt the tests.
 journal/receivers/regions-hold-what-no-test-has-excluded.md has the numbers.
 """
 
@@ -14,7 +15,7 @@ import numpy as np
 from icestake.stake.gnss.beacons import TIED, Beacons
 from icestake.stake.gnss.raim import FEW
 from icestake.stake.gnss.receiver import UNNOTICED_FIXES
-from icestake.stake.gnss.speedometer import lag_m
+from icestake.stake.gnss.speedometer import lag_m, shown_lag
 from icestake.stake.gnss.station import Station
 from icestake.stake.gnss.witnesses import HELD_M2, Fellows
 from icestake.stake.model import Model
@@ -34,6 +35,7 @@ class Unexcluded:
         self._beacons, self._station, self._model = beacons, station, model
         self._untested_m, self._due_s = 0.0, -math.inf
         self._lag_m, self._lagged_s = 0.0, -math.inf  # as of this newest fix
+        self.behind = 0j  # the part of that lag which the fixes show. The published region is moved on by it
         self._fading_s = UNNOTICED_FIXES * max(model.sheet.gps.interval_s, model.round_s)
         self._is_tested = False  # by sharp baselines to all the anchors ...
         self._was_held = False  # ... but if those were once vague, the mesh may still overrule them
@@ -49,6 +51,8 @@ class Unexcluded:
             self._lagged_s, self._lag_m = beacons.fixed_s, lag_m(self._model, trailing, beacons.first_s)
             if len(trailing) < len(believed):  # tracks that have given up the bound must still catch up with the ice
                 self._lag_m = max(self._lag_m, left_m)
+            shown = shown_lag(self._model, trailing, beacons.first_s) * len(trailing) / max(len(believed), 1)
+            self.behind = shown and shown * min(self._lag_m / abs(shown), 1.0)
         return math.hypot(self._lag_m, self._shared_m, self._offset_m(now_s, fellows, is_thin))
 
     @property

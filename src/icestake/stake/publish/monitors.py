@@ -14,7 +14,7 @@ from icestake.stake.gnss.kriging import fix_at
 from icestake.stake.model import Model
 from icestake.stake.ports import Ellipse
 from icestake.stake.publish import slack
-from icestake.stake.publish.region import Effect, Finding, Lobes, ellipse, reach_m, smallest, snap, widened
+from icestake.stake.publish.region import Effect, Finding, Lobes, ellipse, reach_m, shifted, smallest, snap, widened
 
 TWIN_RADIUS = 4.5  # an ambiguous piece is a small survey of its own
 TWIN_BOUND = 0.4  # of what faulty links can do at a risk of 1 in 10,000: about that at 1 in 200
@@ -72,6 +72,8 @@ class Monitors:
             ("new_place", Effect.WITHHOLDING, belief.age < FIRM_ROUNDS and math.inf),
         )
         drawn.findings.extend(Finding(*each) for each in found if each[2] and each[0] not in self._without)
+        if anchors.behind and "unexcluded" not in self._without:
+            return drawn._replace(lobes=shifted(drawn.lobes, anchors.behind))
         return drawn
 
     def bounds(self, now_s: float) -> Lobes:
