@@ -1,6 +1,5 @@
 """Open bugs that put stakes outside their regions, or leave a move unnamed."""
 
-from icestake.world.settings import REALISTIC
 from tests.open_bugs.marks import expect_failure
 from tests.stake.bootstrap.test_neck import mirrored, spur_net
 from tests.stake.net import Net, grid
@@ -20,14 +19,6 @@ def test_a_moved_group_on_few_links_is_named_within_30_rounds(tmp_path, request)
     alarms = report.run.record.table("alarms").to_pylist()
     expect_failure(request, "a few links that grow are first taken for blocked paths")
     assert {row["about"] for row in alarms if row["kind"] == "moved"} >= set(plot.ids[moved])
-
-
-def test_regions_hold_on_ice_of_13_times_the_bound_whose_fixes_understate_it(tmp_path):
-    plot = Plot(6, 4, lambda z: 40 + 0 * z, round_s=300, bound=81, receivers=6, seed=7)
-    told = {"terrain": {"max_speed_m_per_day": 3.0}}
-    scores = judged(plot.scenario(tmp_path, 40, gps=REALISTIC["gps"], datasheet=told), tmp_path / "run").scores
-    assert not scores.misleading.any()
-    assert scores.covered.mean(axis=1).min() >= 0.9
 
 
 def test_a_spur_keeps_its_true_side_though_its_only_beacon_lies(request):

@@ -25,11 +25,10 @@ def slipped(tmp_path_factory):
     return folder / "run", judged(plot.scenario(folder, ROUNDS, fault=faults, power={}), folder / "run")
 
 
-def test_regions_hold_a_slip_of_a_few_metres_once_its_stakes_run_again(slipped, request):
+def test_regions_hold_a_slip_of_a_few_metres_once_its_stakes_run_again(slipped):
     scores = slipped[1].scores
     coverage = scores.covered.mean(axis=1)
     assert coverage[:PAUSED].min() >= 0.9 and not scores.misleading.any()
-    expect_failure(request, "regions allow for no slip beyond the speed bound, and the fixes show no jump")
     assert coverage[RESUMED + 10 :].min() >= 0.9
 
 
