@@ -9,7 +9,6 @@ from icestake.stake.bootstrap.baselines import HOST_ROUNDS
 from icestake.stake.core import particles
 from icestake.stake.gnss.beacons import VARIANCE
 from icestake.stake.ports import DataSheet, Fix, RadioSheet
-from tests.open_bugs.marks import expect_failure
 from tests.stake.net import CORNERS, ROUND_S, Net, grid
 
 INNER = "1,1"
@@ -73,7 +72,7 @@ def test_doubt_about_a_gps_stakes_links_does_not_widen_its_own_region(tie_m):
     assert anchors.images[0].major_m > 10.0 and net.is_open("0,0")
 
 
-def test_a_third_gps_stake_gives_no_baseline_while_its_first_patches_may_be_folded(request):
+def test_a_third_gps_stake_gives_no_baseline_while_its_first_patches_may_be_folded():
     """Its first links are few, and a wrong place would move every stake that has only two other baselines."""
     late = "3,3"
     net = Net(grid(), gps=(*CORNERS[:2], late))
@@ -82,7 +81,6 @@ def test_a_third_gps_stake_gives_no_baseline_while_its_first_patches_may_be_fold
     net.boot(late, wiped=True)
     counts = [net.run(1).stakes[INNER].anchors.count for _ in range(3 * HOST_ROUNDS)]
     assert counts[:HOST_ROUNDS] == [2] * HOST_ROUNDS and counts[-1] == 3
-    expect_failure(request, "its neighbours take none of its first three beacons")
     assert counts[2 * HOST_ROUNDS - 1] == 3
 
 

@@ -559,6 +559,8 @@ class Beacons:
             if self._tick < beacon.back_tick + BACK_ROUNDS:
                 eager, rank = eager + 1, rank + BACK_RANK
             self._outbox.post(wire.BEACONS, beacon.tag, beacon.record(), eager, rank)
+            if beacon.tag == self.own_tag and self.is_late:  # its first may go out before any link can carry it
+                self._outbox.owe(wire.BEACONS, beacon.tag)
 
     def repeat_newest(self) -> None:
         """In the next frame, ahead of the rest."""

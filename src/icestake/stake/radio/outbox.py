@@ -37,10 +37,10 @@ _START_ROUNDS = 15  # until then, range lists and patches matter more
 
 
 class Item:
-    __slots__ = ("body", "call", "due", "eager", "is_urgent", "kind", "posted", "rank", "sends")
+    __slots__ = ("body", "call", "due", "eager", "is_owed", "is_urgent", "kind", "posted", "rank", "sends")
 
     def __init__(self, kind: int, body: bytes, due: int, eager: int, rank: float, posted: int) -> None:
-        self.posted, self.call, self.is_urgent = posted, b"", False
+        self.posted, self.call, self.is_urgent, self.is_owed = posted, b"", False, False
         self.kind, self.body, self.due, self.eager, self.rank, self.sends = kind, body, due, eager, rank, 0
 
 
@@ -80,6 +80,10 @@ class Outbox:
         """Whoever hears this record's first sending works on it at once, so it waits for no beat or pulse."""
         if item := self._items.get((kind, key)):
             item.is_urgent = True
+
+    def owe(self, kind: int, key: Hashable) -> None:
+        """A beacon that cannot wait for the readings of a refill. See `starved_beacon`."""
+        self._items[kind, key].is_owed = True
 
     @property
     def has_news(self) -> bool:
@@ -165,10 +169,19 @@ class Outbox:
         return len(item.body) + (0 if item.kind in taken else wire.SECTION_BYTES) + name_bytes
 
     def starved_beacon(self) -> Item | None:
-        """One that has waited, at a stake that has long sent none. Its peers would soon think themselves adrift."""
-        if self._is_strained or self.round < self._beacon_round + _NO_BEACON_ROUNDS:
+        """One that has waited, at a stake that has long sent none. Its peers would soon think themselves adrift.
+
+        In a life's first rounds, it is one that is owed.
+        """
+        if self._is_strained:
             return None
-        news = (item for item in self._items.values() if item.kind == wire.BEACONS and item.eager and not item.sends)
+        items = self._items.values()
+        if self.round >= self._beacon_round + _NO_BEACON_ROUNDS:
+            news = [each for each in items if each.kind == wire.BEACONS and each.eager and not each.sends]
+        elif self.round <= _NO_BEACON_ROUNDS:
+            news = [each for each in items if each.is_owed and each.sends < each.eager]
+        else:
+            return None
         return min((item for item in news if item.due < self.round), key=lambda item: item.rank, default=None)
 
     def within(self, items: list[Item], room: int) -> list[Item]:

@@ -71,7 +71,7 @@ class Ranger:
         ticks = [count for count in range(1, 25) if count * TICK_S <= neighbours.range_again_s and 288 % count == 0]
         self._period_s = ticks[-1] * TICK_S if ticks else neighbours.range_again_s  # a whole number of them in a day
         affordable_s = model.sheet.ranging.exchange_bytes * model.round_s / (WATCH_SHARE * ledger.means.round_bytes)
-        self._watch_s = self._usual_watch_s = max((WATCH_ROUNDS - 0.5) * model.round_s, affordable_s)
+        self._watch_s = self.usual_watch_s = max((WATCH_ROUNDS - 0.5) * model.round_s, affordable_s)
         self._most_watched = 1 if replayed else int(min(self._watch_s / max(affordable_s, 1.0), WATCH_LINKS)) or 1
         duty_rounds = max(math.ceil(affordable_s * WATCH_SHARE / DUTY_SHARE / model.round_s), 1)
         duty_rounds *= 2 if model.sheet.power else 1  # an appointment takes two tries
@@ -467,7 +467,7 @@ class Ranger:
     def follow_duty(self, is_on_duty: bool) -> bool:
         """Returns whether its closer watch begins now."""
         was_on_duty, self._is_on_duty = self._is_on_duty, is_on_duty and not self._replayed
-        self._watch_s = self._duty_watch_s if self._is_on_duty else self._usual_watch_s
+        self._watch_s = self._duty_watch_s if self._is_on_duty else self.usual_watch_s
         if begins := self._is_on_duty and not was_on_duty:
             self._neighbours.review_round = 0
         return begins

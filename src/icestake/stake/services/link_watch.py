@@ -8,6 +8,7 @@ from icestake.stake.core.alarms import Alarms
 from icestake.stake.hazard_map.mapper import Mapper
 from icestake.stake.integrity.displacement import OVERDUE
 from icestake.stake.integrity.failure_detector import FailureDetector
+from icestake.stake.integrity.gaps.outage import Outage
 from icestake.stake.integrity.gaps.unranged import UnrangedLinks
 from icestake.stake.model import Model
 from icestake.stake.radio.demands import Action
@@ -39,7 +40,7 @@ class LinkWatch:
         self._neighbours, self._ranger, self._vigil, self._detector = neighbours, ranger, vigil, detector
         self._mapper, self._clock, self._planner, self._alarms, self._model = mapper, clock, planner, alarms, model
         self._unranged = UnrangedLinks(neighbours, alarms, model, detector.sought)
-        self._pings = pings
+        self._pings, self._outage = pings, Outage(neighbours, model, ranger.usual_watch_s)
         ranger.quiet, detector.has_pulsed = detector.quiet, mapper.vicinity.has_heard
 
     @property
@@ -99,8 +100,11 @@ class LinkWatch:
         was_in_doubt = locator.displacement.is_in_doubt
         locator.displacement.take(now_s, ranger.results)
         asked, read = ranger.exchanges
-        mapper.note_watch(now_s, bool(ranger.results), locator.displacement.is_in_doubt)
+        is_back = bool(ranger.results) and self._outage.is_unchecked(now_s)
+        mapper.note_watch(now_s, bool(ranger.results) and not is_back, locator.displacement.is_in_doubt)
         if mapper.is_on_duty:
+            if is_back:
+                ranger.stir(now_s, is_own_doubt=False)
             if locator.displacement.is_in_doubt and not was_in_doubt:  # a team cannot wait for a second result
                 ranger.stir(now_s)
             unbarred = [each for each in ranger.results if (each[0].address, "cut") not in self._alarms.standing]
