@@ -13,7 +13,6 @@ from icestake.record.alarms import standing_alarms
 from icestake.record.handhelds import read_handhelds
 from icestake.record.reader import Record
 from icestake.stake.integrity.gaps.amnesia import Amnesia
-from tests.open_bugs.marks import expect_failure
 from tests.rates import must
 from tests.world.support import make
 
@@ -203,11 +202,9 @@ def test_one_stake_that_is_moved_or_misreads_is_no_crevasse(tmp_path, fault):
     assert not Glacier(tmp_path, 5, [fault]).raised
 
 
-def test_two_stakes_that_are_replanted_at_once_take_back_the_gap_that_their_neighbour_sees(tmp_path, request):
+def test_two_stakes_that_are_replanted_at_once_take_back_the_gap_that_their_neighbour_sees(tmp_path):
     glacier = Glacier(tmp_path, 5, [move([0, 8], hour=1.5, select={"ids": ["s27", "s28"]})])
-    assert glacier.raised and len(glacier.standing) <= 1
-    expect_failure(request, "the neighbour keeps its alarm about one of them")
-    assert not glacier.standing
+    assert glacier.raised and not glacier.standing
 
 
 @pytest.mark.xfail(

@@ -48,6 +48,7 @@ VOTING_ROUNDS = 5 * tears.VOTE_ROUNDS  # after a step, the links are counted in 
 COMPARED_ROUNDS = 2 * VOTING_ROUNDS  # from a life's first reading, until any step from an undated range is judged
 WARNED_ROUNDS = 80  # after a neighbour has told of an open link; it does so again twice in that time
 SHARP_ALONE, SHARP_WARNED, SHARP_SUSPECTED = 4.0, 2.0, -1.0  # in variances: by which a slow crack must beat a band
+DENIALS = 3  # tellings that a gap is none, each time that the far end is heard to believe in it
 STRANGERS = 3  # with so many peers, and none that it knew when it raised them, a stake has been carried elsewhere
 _SLOT, _COMPANY_SLOT, _UNDATED_SLOT = "opening", "opening company", "undated ranges"
 _GAP, _ADDRESS = struct.Struct("<Qd"), struct.Struct("<Q")
@@ -79,7 +80,7 @@ class CrackWatch:
         self._reminded_m: dict[int, float] = {}  # the same from other neighbours, by tag, until the link is ranged
         self._denying: set[int] = set()  # those that have said since then that they were replanted ...
         self._excused_s: dict[int, float] = {}  # ... and until when their links' steps therefore count for nothing
-        self._denied: set[int] = set()  # those to be told the same of this stake
+        self._denied: dict[int, int] = {}  # those to be told the same of this stake, and how many more times
         self._suspected: dict[int, int] = {}  # links that wait for their far end's word, and how many change with each
         self.suspicions = suspicions
         self.slipped: set[int] = set()  # links that a crack seems to cross. They are barred, but raise no alarm
@@ -128,9 +129,10 @@ class CrackWatch:
 
     def gaps(self, most: int) -> bytes:
         """The records that follow its word, for the other ends of the links that have opened, or only seem to have."""
-        closed_m = self._closed_m | dict.fromkeys(sorted(self._denied - self._closed_m.keys()), 0.0)
+        closed_m = self._closed_m | dict.fromkeys(sorted(self._denied.keys() - self._closed_m.keys()), 0.0)
         present = [address for address in closed_m if address in self._neighbours.peers][:most]
-        self._denied.difference_update(present)
+        left = {each: times - (each in present) for each, times in self._denied.items()}
+        self._denied = {each: times for each, times in left.items() if times}
         records = [gap(each & TAG, closed_m[each] / self._model.range_unit_m) for each in present]
         records += [suspicion(each & TAG, changed) for each, changed in self._suspected.items() if each not in closed_m]
         return b"".join(records[:most])
@@ -142,7 +144,7 @@ class CrackWatch:
     @property
     def has_gaps(self) -> bool:
         """Whether it has any link to tell of."""
-        return bool(self._closed_m or self._suspected)
+        return bool(self._closed_m or self._suspected or self._denied.keys() & self._neighbours.peers.keys())
 
     def closed_m(self, address: int) -> float:
         """An open link's range before it opened, within which the crack lies. 0 for any other."""
@@ -184,7 +186,7 @@ class CrackWatch:
                 self._reminded_m[tag], self.due_s = closed * self._model.range_unit_m, now_s
 
     def look(self, now_s: float, offsets: dict[int, complex], speed_m_per_s: float) -> bool:
-        """Call it from `due_s` on. True if it has begun to suspect a link, whose far end should be told."""
+        """Call it from `due_s` on. True if a far end should be told of a new suspicion, or that its gap is none."""
         least, peers = max(LEAST_M_PER_S, ROUGH_SHARE * speed_m_per_s), self._neighbours.peers
         found, self._told_m = self._told_m, {}
         found, suspected = self._still_open() | found, set(self._suspected)
@@ -199,7 +201,7 @@ class CrackWatch:
             self._look_s = now_s + (SOON_ROUNDS * self._model.round_s if self.has_past else LOOK_S)
         torn, moves = tears.torn(self._histories, offsets, self._neighbours, self._model, now_s)
         before = set(self._closed_m)
-        self._excuse(now_s, found, torn, moves)
+        denies = self._excuse(now_s, found, torn, moves)
         for address, steps in torn.items():
             since_s = self._excused_s.get(address, -math.inf)
             from_m = min((each.from_m for each in steps if each.by_s > since_s), default=math.inf)
@@ -222,7 +224,7 @@ class CrackWatch:
         self.slipped = doubted and doubted & self._slipped()
         self.slipped |= self._parted - self._closed_m.keys()
         self.due_s = now_s if now_s < self._voting_s else self._look_s
-        return bool(self._suspected.keys() - suspected - self._closed_m.keys())
+        return denies or bool(self._suspected.keys() - suspected - self._closed_m.keys())
 
     def _slipped(self) -> set[int]:
         """The links that have slowly grown or shrunk far more than most. A crack's far parts are named hours later."""
@@ -276,16 +278,17 @@ class CrackWatch:
 
     def _excuse(
         self, now_s: float, told_m: dict[int, float], torn: dict[int, list[Step]], moves: dict[int, list[Step]]
-    ) -> None:
-        """Drops the gaps that only the replanting of one end has made, and notes whom to tell.
+    ) -> bool:
+        """Drops the gaps that only the replanting of one end has made. Returns whether anyone is to be told.
 
         A gap that is older than the move began from another range, and stands.
         """
+        denies = False
         for address, steps in moves.items():
             self._suspected.pop(address, None)
             from_m = self._closed_m.get(address, told_m.get(address))
             if from_m and address not in torn and any(self._began_at(each, from_m) for each in steps):
-                self._denied.add(address)
+                self._denied[address], denies = DENIALS, True
                 self._closed_m.pop(address, None)
                 told_m.pop(address, None)
         for address in self._denying & self._closed_m.keys() & self._histories.keys():
@@ -294,6 +297,7 @@ class CrackWatch:
                 del self._closed_m[address]
         self._excused_s = {each: t_s for each, t_s in self._excused_s.items() if each in self._histories}
         self._denying = set()
+        return denies
 
     def _began_at(self, step: Step, from_m: float) -> bool:
         return step.size_m > 0 and abs(step.from_m - from_m) < self._closed_within_m
