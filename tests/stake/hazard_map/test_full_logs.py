@@ -5,7 +5,6 @@ import pytest
 from icestake.field.survey import Survey
 from icestake.record.reader import Record
 from icestake.stake.ledger.backlog import Load
-from tests.open_bugs.marks import expect_failure
 from tests.rates import must
 from tests.stake.hazard_map.test_cracks import HOUR_S, LINE, Glacier, move
 
@@ -24,7 +23,7 @@ def logs_are_full_after_two_hours(monkeypatch):
 
 
 @pytest.mark.parametrize("width_m", [2, 6])
-def test_a_gap_is_barred_though_no_reading_of_it_can_be_stored(tmp_path, request, width_m):
+def test_a_gap_is_barred_though_no_reading_of_it_can_be_stored(tmp_path, width_m):
     glacier = Glacier(tmp_path, 5.2, [move([width_m, 0], hour=4)])
     survey = Survey([glacier.run])
     assert survey.links.t_s.max() < 3 * HOUR_S
@@ -33,7 +32,6 @@ def test_a_gap_is_barred_though_no_reading_of_it_can_be_stored(tmp_path, request
     must(not any(clear.intersection(LINE).length for clear in glacier.clear(4.5)), "the handheld bars it")
     must(any(clear.intersection(LINE).length for clear in glacier.clear(3.5, 4)), "it showed that ground before")
     if width_m == 2:  # a bank that has moved further needs new readings to find its place
-        expect_failure(request, "with full logs, a handheld shows little or nothing beside a gap")
         assert glacier.clear(4.5)[-1].area > 10_000
 
 

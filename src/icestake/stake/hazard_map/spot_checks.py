@@ -13,6 +13,7 @@ from icestake.stake.hazard_map.grid import RANGE_CELLS, Disc, Grid
 from icestake.stake.hazard_map.vicinity import NO_PLACE, PAD_M, Known, Vicinity, offset
 from icestake.stake.integrity.gaps.records import TAG
 from icestake.stake.integrity.gaps.tears import FEWEST_TORN
+from icestake.stake.integrity.gaps.unranged import DEADLINE_ROUNDS
 from icestake.stake.model import Model
 from icestake.stake.radio.link import WILD_SIGMAS, LinkRange, noise_m
 from icestake.stake.radio.neighbours import Neighbours, Peer
@@ -22,6 +23,7 @@ RANGING_ROUNDS = 3.5  # by then a new stake has ranged its nearest neighbours, i
 VAIN_TRIES, VAIN_WAKES = 3, 8  # a stake that has restarted cannot be ranged: after so many failures, or so long a wait
 YOUNG_ROUNDS = 12  # a link that is no older may have been made since that stake came
 GROWN_SIGMAS, STARTLED_ROUNDS = 4.0, 3  # a result that is so much too long is remembered for so long
+BACK_SIGMAS = 1.0  # a link that seemed to have grown has not, if a result is no longer than this
 MISFIT_ROUNDS = 6  # one result may be wild, so a second must follow within this time
 
 
@@ -51,6 +53,7 @@ class SpotChecks:
         self._misfits: dict[int, _Misfit] = {}
         self._changed: dict[int, _Misfit] = {}  # those that have lately been doubted
         self._failing: list[int] = []
+        self._unstored: dict[int, tuple[float, float]] = {}  # by address: when a full log's link grew, and to what
         self._grown_s: dict[int, float] = {}  # when each link last seemed to have, by tag ...
         self._startled_s = -math.inf  # ... and when a neighbour last said so of one of its own
 
@@ -88,13 +91,24 @@ class SpotChecks:
             if search := self._searches.get(tag):
                 search.range_m = range_m
             elif peer.link:
-                is_grown = self._compare(now_s, tag, peer.link, range_m) > GROWN_SIGMAS
-                self._grown_s[tag] = now_s if is_grown else -math.inf
+                is_news = self._is_news(now_s, peer, range_m, self._compare(now_s, tag, peer.link, range_m))
+                self._grown_s[tag] = now_s if is_news else -math.inf
         for address, peer in self._neighbours.peers.items():  # the far end may have had such a result
             if peer.link and peer.link.disputed and address & TAG not in self._misfits | self._changed:
                 newest = peer.readings[-1]
                 if newest.a == address and not newest.key and newest.t_s > now_s - MISFIT_ROUNDS * self._round_s:
                     self._compare(now_s, address & TAG, peer.link, newest.range_m)
+
+    def _is_news(self, now_s: float, peer: Peer, range_m: float, sigmas: float) -> bool:
+        """Whether the link has just grown. With a full log it never takes its new length, and would do so for good."""
+        known = self._unstored.pop(peer.address, None)
+        if not peer.is_full or sigmas < BACK_SIGMAS:
+            return sigmas > GROWN_SIGMAS
+        if sigmas > GROWN_SIGMAS and (not known or range_m > known[1] + GROWN_SIGMAS * math.sqrt(2 * self._noise_m2)):
+            known = now_s, range_m
+        if known:
+            self._unstored[peer.address] = known
+        return known is not None and sigmas > GROWN_SIGMAS and now_s < known[0] + DEADLINE_ROUNDS * self._round_s
 
     def _compare(self, now_s: float, tag: int, link: LinkRange, range_m: float) -> float:
         """Returns by how many deviations it is too long."""
