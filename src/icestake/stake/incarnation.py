@@ -195,6 +195,7 @@ class Incarnation:
             self._outbox.withdraw(wire.BELIEF, None)  # sending one is taking a step
             self._framer.calm = True
             payloads, estimate = self._speak(now_s, self._unheard()), self.locator.publisher.carry(now_s)
+        self._take_readings(*self._books.take_said(now_s))
         self._alarms.set(self._address, "moved", self.displacement.alarm.stands(now_s))
         self._alarms.set(self._address, "spares", self.ledger.is_short_of_room)
         output = self._books.report(Output(payloads, estimate, [], self.notes, self._alarms.take()))
@@ -333,7 +334,9 @@ class Incarnation:
         return self._books.submit(now_s, key, peer, range_m)
 
     def _sync(self) -> None:
-        fresh, notes = self._books.sync(self._now_s)
+        self._take_readings(*self._books.sync(self._now_s))
+
+    def _take_readings(self, fresh: list[Reading], notes: list[str]) -> None:
         self.notes += notes
         if fresh:
             self.displacement.hear(self._now_s, fresh)

@@ -87,7 +87,7 @@ class Stake:
         lobe = Ellipse(0.0, 0.0, 1e9, 1e9, 0.0)
         estimate = Estimate(int(now_s), 0.0, os.getpid(), len(self._frames), oldest_s, self._boot_s, 1.0, (lobe,))
         alarms = [Alarm(self._address, "gps", True)] if self._wakes == 2 else []
-        acks, notes = self._synced.acks + synced.acks, self._synced.notes + synced.notes
+        acks, notes = self._synced.acks + synced.acks + ledger.take_said().acks, self._synced.notes + synced.notes
         sleep = self._config.sheet.power and Sleep(self._timer_s // 60 * 60 + 105, answer=(Window(40, 10, 60),))
         sleep = Sleep(self._timer_s + 3000) if self._config.id == "dormouse" else sleep
         news = {"fill": ledger.load.fill, "lone": ledger.take_lone(), "sleep": sleep}

@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 from icestake.stake.ledger.capacity import Means
 from icestake.stake.ledger.disk import Disk, reading_id
+from icestake.stake.ledger.exchange import Synced
 from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.ports import RadioSheet, Reading, address
 from icestake.stake.radio.budget import Budget
@@ -147,6 +148,7 @@ class Net:
         if (anyway or ledger.urgency(now_s) == 2) and room >= ledger.least_room(now_s):
             section = ledger.compose(now_s, room) if ledger.urgency(now_s) else b""
             assert len(section) <= room
+            self._note(node, t_s, ledger.take_said())
             node.budget.spend(FRAME_BYTES + len(section))
             node.quiet_rounds = 0
             self.section_bytes += len(section)
@@ -156,7 +158,10 @@ class Net:
         return False
 
     def _sync(self, node: Node, t_s: float) -> None:
-        fresh, acks, notes = node.ledger.sync(t_s + node.clock_error_s)
+        self._note(node, t_s, node.ledger.sync(t_s + node.clock_error_s))
+
+    def _note(self, node: Node, t_s: float, synced: Synced) -> None:
+        fresh, acks, notes = synced
         node.fresh.update(reading_id(reading) for reading in fresh)
         node.notes += notes
         self.used.update(fresh)

@@ -105,8 +105,9 @@ def test_a_reading_is_used_only_once_it_is_acknowledged(supply, restart):
     assert asker.recall(per_link=6) == []
     assert asker.may_range([b], 20.0) == set()
     peer.hear(a, asker.compose(20.0, 200), 21.0)
-    assert peer.sync(30.0) == ([reading], [reading], [])
+    assert peer.sync(30.0) == ([], [], [])
     answer = peer.compose(30.0, 200)
+    assert peer.take_said() == ([reading], [reading], [])
     for now_s, fresh in ((80.0, [reading]), (140.0, [])):
         asker.hear(b, answer, now_s)
         assert asker.sync(now_s).fresh == fresh
@@ -296,7 +297,9 @@ def test_an_acknowledgement_lost_in_a_crash_is_made_again():
     asker, peer = net.nodes
     net.run(5)
     asker.ledger.measured(peer.address, net.t_s, 50.0)
-    (lost,) = deliver(net, asker, peer).acks
+    deliver(net, asker, peer)
+    peer.ledger.compose(net.t_s, 200)
+    (lost,) = peer.ledger.take_said().acks
     net.restart(peer)
     net.restart(asker)
     net.run(10)
@@ -326,6 +329,8 @@ def test_an_acknowledgement_lost_in_a_crash_is_made_again_though_the_asker_lost_
         asker.ledger.measured(peer.address, net.t_s, 50.0)
     before = set(peer.held())
     fresh = deliver(net, asker, peer).fresh
+    peer.ledger.compose(net.t_s, 200)  # its answer is lost
+    fresh += peer.ledger.take_said().fresh
     (lost,) = set(peer.held()) - before
     assert fresh == [lost] * (not key)  # a submission is used only once it is acknowledged
     if restart:

@@ -93,8 +93,8 @@ def test_a_new_reading_from_a_stamped_stranger_is_not_sent_back():
         WIPED + wire.pack_batch(PEERS[0], HUB, Cargo.OFFER, [Reading(PEERS[0], HUB, 600.0, 40.0)], 200)[0],
         600.0,
     )
-    assert len(ledger.sync(600.0).acks) == 1
-    assert kinds_for(PEERS[0], ledger, 600.0) == [Reply.HELD]
+    ledger.sync(600.0)
+    assert kinds_for(PEERS[0], ledger, 600.0) == [Reply.HELD] and len(ledger.take_said().acks) == 1
 
 
 def test_a_refill_goes_on_in_short_records_while_the_peer_stays_unheard():

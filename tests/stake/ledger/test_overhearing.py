@@ -240,3 +240,64 @@ def test_in_a_single_file_each_reading_is_kept_two_stakes_beyond_either_end():
     net.nodes[3].ledger.measured(net.nodes[4].address, net.t_s, 45.0)
     net.run(20)
     assert [len(list(node.disk)) for node in net.nodes] == [0, 1, 1, 1, 1, 1, 1, 0]
+
+
+def strained(links, how):
+    """Stakes that seek their places on a scarce radio, or have all just restarted."""
+    net = Net(links, loss=0.0)
+    net.run(12)
+    for node in net.nodes:
+        if how == "restart":
+            net.restart(node)
+        else:
+            node.ledger = Ledger(node.address, node.disk, ROUND_S, 0.0, Means(round_bytes=20.0))
+        node.ledger.admission.is_busy = True
+    return net
+
+
+@pytest.mark.parametrize("how", ["restart", "scarce"])
+def test_a_reading_is_acknowledged_only_with_a_frame_that_takes_it_beyond_its_askers_neighbours(how):
+    net = strained([(0, 1), (1, 2), (1, 3)], how)
+    asker, peer, *beyond = net.nodes
+    asker.ledger.measured(peer.address, net.t_s, 45.0)
+    while not net.acks:
+        net.run(1)
+    asker.silent = peer.silent = True
+    net.run(2)
+    assert all(set(node.disk) == acknowledged(net) for node in beyond)
+
+
+def test_a_submission_is_beyond_its_askers_neighbours_once_it_is_echoed_though_the_radio_is_scarce():
+    net = strained([(0, 1), (1, 2), (1, 3)], "scarce")
+    asker, peer, *beyond = net.nodes
+    net.run(12)
+    assert submit(net, asker, "tape", peer, 45.0)
+    net.run(15)
+    assert all(set(node.disk) == acknowledged(net) for node in beyond)
+
+
+def test_a_restart_does_not_forget_which_submissions_are_yet_to_be_retold():
+    net = strained([(each, each + 1) for each in range(4)], "scarce")
+    asker, peer, _, second, third = net.nodes
+    net.run(12)
+    assert submit(net, asker, "tape", peer, 45.0)
+    net.run(30)
+    assert net.acks and not list(second.disk)
+    net.restart(peer)
+    net.run(20)
+    assert set(second.disk) == acknowledged(net) and not list(third.disk)
+
+
+@pytest.mark.parametrize("cargo", [Cargo.OFFER, Cargo.REOFFER])
+def test_a_quote_is_an_answer_for_its_asker_and_the_offer_too_for_a_bystander(cargo):
+    reading = Reading(A, B, 1e7, 45.0, "", 24, 40_000.0, 41_000.0)
+    offer, _ = wire.pack_batch(A, B, cargo, [reading], 200)
+    (batch,) = wire.unpack(offer, A, B)
+    replies, quotes = dict.fromkeys([batch.code, b"next"], Reply.HELD), {batch.code: wire.pack_quote(A, B, batch)}
+    section, sent = wire.pack_answers(replies, len(offer) + 1, quotes)
+    assert sent == [batch.code] and wire.unpack(section, B, A) == [wire.Answers(Reply.HELD, batch.code, busy=True)]
+    heard, answer = wire.unpack(section, B, OWN, overhears=True)
+    assert heard.readings() == [reading] and answer.codes == heard.code == batch.code
+    for size in range(1, len(section)):
+        with pytest.raises(ValueError):
+            wire.unpack(section[:size], B, OWN, overhears=True)

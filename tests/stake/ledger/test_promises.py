@@ -98,7 +98,9 @@ def test_an_acknowledgement_lost_in_a_crash_is_made_again_after_any_number_of_re
     net = with_history(PAIR, 3, loss=0)
     (asker, peer), acks = net.nodes, len(net.acks)
     asker.ledger.measured(peer.address, net.t_s, 50.0)
-    (lost,) = deliver(net, asker, peer).acks
+    deliver(net, asker, peer)
+    peer.ledger.compose(net.t_s, 200)
+    (lost,) = peer.ledger.take_said().acks
     asker.silent = True
     for _ in range(3):
         net.restart(peer)

@@ -75,18 +75,20 @@ def test_on_a_slow_channel_a_wiped_stake_leaves_more_rounds_to_others_than_one_t
     assert (turns(hub(30, means=SLOW)), turns(Ledger(HUB, MemoryDisk("hub"), ROUND_S, 600.0, SLOW))) == (12, 8)
 
 
-def offered(ledger: Ledger, now_s: float):
+def offered(ledger: Ledger, now_s: float) -> tuple[list[Reading], list]:
+    """What it acknowledges, and what it replies."""
     offer = wire.pack_batch(PEERS[0], HUB, Cargo.OFFER, [Reading(PEERS[0], HUB, now_s, 40.0)], 200)[0]
     ledger.hear(PEERS[0], offer, now_s)
-    return ledger.sync(now_s)
+    acks, kinds = ledger.sync(now_s).acks, kinds_for(PEERS[0], ledger, now_s)
+    return acks + ledger.take_said().acks, kinds
 
 
 def test_on_a_cramped_channel_no_reading_is_taken_before_the_neighbours_are_counted():
     ledger, counted_s = Ledger(HUB, MemoryDisk("hub"), ROUND_S, 0.0, CRAMPED), COUNTING_ROUNDS * ROUND_S
-    assert not offered(ledger, 60.0).acks and kinds_for(PEERS[0], ledger, 180.0) == [Reply.LATER]
+    assert offered(ledger, 60.0) == ([], [Reply.LATER])
     assert not ledger.may_range(PEERS[:1], 180.0) and ledger.idle_until_s <= counted_s
     ledger.sync(counted_s)
-    assert offered(ledger, counted_s + ROUND_S).acks and ledger.may_range(PEERS[:1], counted_s + ROUND_S)
+    assert offered(ledger, counted_s + ROUND_S)[0] and ledger.may_range(PEERS[:1], counted_s + ROUND_S)
 
 
 @pytest.mark.parametrize(
@@ -98,7 +100,7 @@ def test_a_stake_with_too_many_rivals_for_the_air_takes_no_reading_and_says_why(
         for peer in PEERS[:census]:
             ledger.hear(peer, b"", 3600.0)
         assert ledger.sync(3600.0).notes == [TOO_CROWDED] * (census > most)
-        assert bool(offered(ledger, 3600.0 + round_s).acks) == (census == most)
+        assert bool(offered(ledger, 3600.0 + round_s)[0]) == (census == most)
     with pytest.raises(UserError, match="too many stakes"):
         ledger.submit(3600.0 + 2 * round_s, "tape", PEERS[1], 40.0)
 
@@ -106,7 +108,7 @@ def test_a_stake_with_too_many_rivals_for_the_air_takes_no_reading_and_says_why(
 def test_a_slow_channel_whose_budget_pays_for_too_few_tries_takes_no_reading_and_says_why():
     ledger = Ledger(HUB, MemoryDisk("hub"), ROUND_S, 0.0, replace(CRAMPED, round_bytes=15.0))
     assert ledger.sync(3600.0).notes == [TOO_SCARCE] and ledger.load.fill == 1.0
-    assert not offered(ledger, 3720.0).acks
+    assert not offered(ledger, 3720.0)[0]
 
 
 def test_on_a_cramped_channel_one_restart_has_every_unheard_peer_refilled_though_the_air_has_room():

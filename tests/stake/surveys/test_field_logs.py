@@ -9,7 +9,7 @@ import pytest
 
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
-from icestake.stake.ports import DAY_S, Logged, address
+from icestake.stake.ports import DAY_S, Logged
 from tests.stake.net import Net, grid
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
@@ -53,13 +53,12 @@ def test_a_burst_of_rows_is_not_replayed_as_new_once_the_log_thins(tmp_path):
     assert np.abs(dated_s[:, None] - times_s).min(axis=1).max() <= 5
 
 
-def assert_one_row_a_link(net, orphans=()):
-    """Others may also keep `orphans`, which were acknowledged before both their ends lost their disks."""
+def assert_one_row_a_link(net):
     logs = (disk.log(peer) for disk in net.disks.values() for peer in disk.peers() if peer != disk.owner)
     assert set(map(len, logs)) == {1}
     held = Counter(reading for disk in net.disks.values() for reading in disk if disk.owner in reading[:2])
     assert set(held.values()) == {2}
-    assert all(reading in held or reading in orphans for disk in net.disks.values() for reading in disk)
+    assert all(reading in held for disk in net.disks.values() for reading in disk)
     return held.keys()
 
 
@@ -82,11 +81,10 @@ def test_a_row_that_is_handed_out_again_is_stored_once(deaf_rounds):
     assert assert_one_row_a_link(net) == acked
 
 
-def test_a_row_that_is_handed_out_again_to_an_empty_disk_is_stored_once():
-    net, rng = Net(grid(3), replayed=True), np.random.default_rng(1)
+@pytest.mark.parametrize("seed", range(1, 5))
+def test_a_row_that_is_handed_out_again_to_an_empty_disk_is_stored_once(seed):
+    net, rng = Net(grid(3), replayed=True), np.random.default_rng(seed)
     for wiped in (list(net.places), ["0,0", "1,1", "2,2"]):
-        acked = {each for outputs in net.outputs.values() for output in outputs for each in output.acks}
-        orphans = {each for each in acked if set(each[:2]) <= set(map(address, wiped))}
         for name in wiped:
             net.boot(name, wiped=True)
             stake = net.stakes[name]
@@ -94,7 +92,7 @@ def test_a_row_that_is_handed_out_again_to_an_empty_disk_is_stored_once():
                 [Logged(50.0, stake.life._now_s) for _ in asked]
             )
         net.run(60)
-        assert_one_row_a_link(net, orphans)
+        assert_one_row_a_link(net)
         net.tamper = lambda name, frames: [frame for frame in frames if rng.random() > 0.3]
 
 

@@ -13,7 +13,7 @@ import math
 import zlib
 from array import array
 from bisect import bisect_left
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Sequence, Set
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -26,7 +26,7 @@ from icestake.stake.ledger.senders import Senders
 from icestake.stake.ports import ADDRESS_BYTES, Reading
 
 RELAYS, RELAYS_AGAIN = 255, 4  # by stakes to which they are new: from the end, and after a restart
-SAYINGS = 3
+SAYINGS, RETELLINGS = 3, 2
 MOST_QUIET = 8192  # copies: what twelve neighbours with full logs offer on the default radio; 0.4 MB of the disk
 BYTES_SHARE, CREDIT_ROUNDS = 2 / 3, 5  # of a stake's, at most; one that slept may catch up on so many rounds
 YIELD_ROUNDS = 10  # to the refills and beliefs that follow a restart
@@ -102,7 +102,19 @@ class Spares:
 
     def retell(self, readings: list[Reading], relays: int, now_s: float) -> None:
         """Takes new readings of the stake's own links."""
-        self._add(readings, relays, SAYINGS - 1 + relays, now_s, is_local=True)
+        self._add(readings, relays, RETELLINGS, now_s, is_local=True)
+
+    def give_back(self, ends: Set[int], now_s: float) -> None:
+        """These stakes have lost their disks. A field log may hand them each link's newest row again."""
+        readings = (entry.reading for entry in self.entries if not entry.reading.key)
+        newest = {_ends(each): each for each in readings if not ends.isdisjoint(each[:2]) and self._own not in each[:2]}
+        self._add(newest.values(), 0, self._means.tries, now_s, is_local=True)
+        self.due_s = min(self.due_s, now_s) if newest else self.due_s
+
+    def is_untold(self, reading: Reading) -> bool:
+        """Whether its first retelling is yet to come."""
+        unsaid = self._unsaid.get((_ends(reading), True))
+        return unsaid is not None and unsaid.times.get(reading, 0) >= RETELLINGS
 
     def keep(self, readings: list[Reading]) -> None:
         """Takes copies for which the stake's own limit has no room."""

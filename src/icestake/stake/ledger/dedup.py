@@ -1,9 +1,14 @@
-"""Both ends of a link may be handed one row of a field log. Each dates it by its own clock, and names itself first."""
+"""Both ends of a link may be handed one row of a field log. Each dates it by its own clock, and names itself first.
+
+If both have lost their disks, only the stakes around know that the row has a reading. So those give it back, and the
+ends wait for that before they make another. See journal/readings/a-row-that-only-bystanders-knew.md.
+"""
 
 from typing import NamedTuple
 
 from icestake.stake.ports import RadioSheet, Reading
 
+GIVING_BACK_ROUNDS = 15  # from the later boot: to be heard, and for several sayings of each link's reading
 CLOCKS_S = 30.0  # two stakes may date one row this far apart, beyond their clocks' stated errors
 
 

@@ -1,7 +1,8 @@
 """What a stake does with each record. Nothing is said or reported before its commit.
 
-A measured reading is acknowledged by the end that is offered it, which is sooner. That end never refuses one that an
-earlier life may have stored. A submitted one is acknowledged by its asker, once the answer is synced. The other end
+A measured reading is acknowledged by the end that is offered it, as that end's answer goes out. The answer quotes the
+offer, so the stakes round both ends can keep a copy. That end never refuses one that an earlier life may have stored.
+A submitted one is acknowledged by its asker, once the answer is synced. The other end
 echoes it, and neither uses it nor calls it saved until the echo is answered. So a submission that its asker holds
 unconfirmed was promised to nobody, and no other reading is ever refused or given up. One that is found on the disk at
 a boot may have been refused since that disk was copied. So it is only asked about, unless a client hands it in again.
@@ -31,6 +32,7 @@ from icestake.stake.radio.budget import Supply
 
 MAX_UNCONFIRMED_PER_PEER = 8  # measured readings; more are not taken
 FULL_BATCH_BYTES, FULL_BATCH_REPEATS = 120, 4  # such a batch costs more to send again than its answer does, so often
+JUMP_M = 0.6  # from a link's last reading: twice the noise of the difference of two results, on the default radio
 _ECHOES = Cargo.ECHO, Cargo.PROMPT_ECHO
 _REFUSED_SLOT, _MOST_REFUSED = "refused", 256  # only those in flight at a restart are listed
 
@@ -39,6 +41,17 @@ class Synced(NamedTuple):
     fresh: list[Reading]  # for the estimator, each once; those recovered from neighbours can be old
     acks: list[Reading]  # now synced at both ends
     notes: list[str]
+
+
+class _Answer(NamedTuple):
+    """It waits for the next commit."""
+
+    reply: Reply
+    code: bytes
+    hurry: bool
+    repeats: int
+    quote: bytes = b""
+    reading: Reading | None = None  # the measured one that it accepts
 
 
 class Exchange:
@@ -65,9 +78,12 @@ class Exchange:
         self._refused = cursor.names_in(disk.slot(_REFUSED_SLOT))  # my submissions that a peer's backup may hold
         self.slots: dict[str, bytes] = {}  # for the next commit
         self._acked_early: set[Reading] = set()
-        self._withheld: set[Reading] = set()  # from the estimator, as their acknowledgement went with a failed commit
+        self._withheld: set[Reading] = set()  # from the estimator, until they are acknowledged
         self._waiting = Synced([], [reading for reading in book.submitted() if reading in self._unreported], [])
-        self._answers: list[tuple[Reply, bytes, bool, int]] = []
+        self._answers: list[_Answer] = []
+        self._unsaid: dict[bytes, Reading] = {}  # by the code of its offer: acknowledged once its answer has gone
+        self._refilled: set[Reading] = set()  # since the last commit
+        self.is_crowded = False  # so many stakes hear each offer that no answer need quote it
         self._answered: dict[bytes, Entry] = {}  # offers, by code
         if book.is_synced:
             self._resume()
@@ -103,6 +119,12 @@ class Exchange:
     def restore(self, reading: Reading) -> None:
         self._take_acknowledged(Entry(peer_of(reading, self._own), reading))
 
+    def take_given_back(self, reading: Reading, heard_s: float) -> bool:
+        """Takes a bystander's copy of a field log's row. Returns whether this stake had lost it."""
+        entry = Entry(peer_of(reading, self._own), reading)
+        is_lost = not (self.is_stuck or reading.key) and reading.t_s < self._unsure_before_s and self._is_new(entry)
+        return is_lost and self._take_back(entry, heard_s, is_echo=False)
+
     def shed(self) -> None:
         """Gives up the oldest submissions that wait for silent peers, if they take more than their share."""
         for reading in self._admission.stranded(self.outbox):
@@ -136,7 +158,7 @@ class Exchange:
                 self._take_answer(link, Flight(held, 0, Cargo.REFILL), Reply.HELD, heard_s)
         size = sum(map(rough_bytes, batch.readings)) * (batch.cargo is not Cargo.ECHO)
         repeats = FULL_BATCH_REPEATS if size > FULL_BATCH_BYTES else 1 + (size > LEAST_ROOM)
-        self._answers.append((reply, batch.code, True, repeats))
+        self._answers.append(_Answer(reply, batch.code, True, repeats))
 
     def take_answers(self, link: Link, answers: Answers, now_s: float) -> None:
         """Answers name no addressee, and most are for other stakes."""
@@ -145,6 +167,16 @@ class Exchange:
                 self._take_answer(link, flight, answers.reply, now_s)
                 if answers.reply is Reply.HELD and flight.cargo in (Cargo.OFFER, Cargo.REOFFER):
                     self._answered[code] = Entry(link.peer, flight.readings[0])
+                elif answers.reply is Reply.HELD and flight.cargo in _ECHOES and not self.is_crowded:
+                    self._answers.append(_Answer(Reply.HELD, code, False, 1))  # those that heard the echo may keep it
+
+    def take_said(self, now_s: float) -> Synced:
+        """After the outbox has composed a section: the readings that its answers acknowledge."""
+        codes, self.outbox.answered = self.outbox.answered, []
+        acks = self._acknowledge([self._unsaid[code] for code in codes if code in self._unsaid], now_s)
+        fresh = [reading for reading in acks if reading in self._withheld]
+        self._withheld.difference_update(fresh)
+        return Synced(fresh, acks, [])
 
     def take_answered(self) -> list[bytes]:
         """After a commit: the codes of this stake's offers that it has made firm."""
@@ -220,13 +252,29 @@ class Exchange:
                 self._send_new([entry for entry in changes.enter if entry.unconfirmed], now_s)
             else:
                 self._resume()
-        for reply, code, hurry, repeats in self._answers:
-            self.outbox.answer(reply, code, now_s, hurry, repeats)
-        if result.acks:
-            self._acked_early.update(reading for reading in result.acks if reading.t_s < self._unsure_before_s)
-            self._unreported.reported(result.acks, now_s)
+        for reply, code, hurry, repeats, quote, reading in self._answers:
+            self.outbox.answer(reply, code, now_s, hurry, repeats, quote)
+            if reading in result.acks:
+                self._unsaid[code] = reading
+        unsaid, self._refilled = {answer.reading for answer in self._answers}, set()
         self._waiting, self._answers, self.is_stuck = Synced([], [], []), [], False
-        return result
+        self._withheld.update(each for each in result.fresh if each in unsaid)
+        acks = self._acknowledge([each for each in result.acks if each not in unsaid], now_s)
+        return Synced([each for each in result.fresh if each not in unsaid], acks, result.notes)
+
+    @property
+    def newly_firm(self) -> list[Reading]:
+        """The fresh readings of the next commit, but for those that a refill has brought back."""
+        return [
+            each for each in self._waiting.fresh if each not in self._refilled and each not in self._unsaid.values()
+        ]
+
+    def _acknowledge(self, readings: list[Reading], now_s: float) -> list[Reading]:
+        if readings := list(dict.fromkeys(readings)):
+            self._unsaid = {code: each for code, each in self._unsaid.items() if each not in readings}
+            self._acked_early.update(reading for reading in readings if reading.t_s < self._unsure_before_s)
+            self._unreported.reported(readings, now_s)
+        return readings
 
     def save_refills(self) -> None:
         if not self.is_stuck:
@@ -328,9 +376,18 @@ class Exchange:
         if reply is not None:
             # Only the answer to a first offer can wait for a ride. Other senders are about to repeat themselves.
             self.outbox.is_answer_urgent |= bool(reading.key)
-            hurry = bool(reading.key) or reading.last_s < heard_s - self._round_s / 2
+            hurry = bool(reading.key) or reading.last_s < heard_s - self._round_s / 2 or self._is_news(entry)
             repeats = 2 if reading.key else int(self._means.supply is not Supply.POOR)
-            self._answers.append((reply, batch.code, hurry, repeats))
+            accepted = reading if reply is Reply.HELD and not reading.key else None
+            quote = wire.pack_quote(entry.peer, self._own, batch) if accepted and not self.is_crowded else b""
+            self._answers.append(_Answer(reply, batch.code, hurry, repeats, quote, accepted))
+
+    def _is_news(self, entry: Entry) -> bool:
+        """Whether it is a jump, or a link's first where bytes are not scarce. Neither end uses it before its answer."""
+        if entry.reading.count > 1:
+            return False
+        last = self.book.newest(entry.peer)
+        return abs(last.range_m - entry.reading.range_m) > JUMP_M if last else not self._means.is_scarce
 
     def _may_have_crossed_a_refusal(self, heard_s: float) -> bool:
         """Whether an offer may have been sent before its asker heard the last words of my earlier life."""
@@ -349,6 +406,7 @@ class Exchange:
                 return False
         if self._take_acknowledged(entry) and not entry.is_copy(self._own):
             self._waiting.fresh.append(reading)
+            self._refilled.add(reading)
             self._admission.note_refill(entry, heard_s)
             if reading.key and reading.a == self._own:  # I may have lost it before I could acknowledge it
                 self._waiting.acks.append(reading)

@@ -10,16 +10,17 @@ from collections.abc import Callable, Iterable, Sequence
 from typing import TypeVar
 
 from icestake.errors import UserError
-from icestake.stake.ledger import delivery, packing
+from icestake.stake.ledger import delivery, packing, untold
 from icestake.stake.ledger import records as wire
 from icestake.stake.ledger.admission import Admission
-from icestake.stake.ledger.backlog import Load
+from icestake.stake.ledger.backlog import CROWD, Load
 from icestake.stake.ledger.broadcast_replicas import YIELD_ROUNDS, Spares
 from icestake.stake.ledger.capacity import LEAST_ROOM, Means
 from icestake.stake.ledger.cursor import hash_of
+from icestake.stake.ledger.dedup import GIVING_BACK_ROUNDS
 from icestake.stake.ledger.disk import DERIVED_ID, Disk, DiskDamagedError, DiskError, Entry, each_once, peer_of
 from icestake.stake.ledger.exchange import Exchange, Synced
-from icestake.stake.ledger.overhearing import Overhearer, to_retell
+from icestake.stake.ledger.overhearing import Overhearer
 from icestake.stake.ledger.pending import NOTHING, OWN_FRAME, RIDE_ALONG, Link
 from icestake.stake.ledger.replicas import MISSING_ROUNDS, Copies
 from icestake.stake.ledger.senders import MAX_SENDERS, News, RollCall, Rota, Senders
@@ -39,7 +40,8 @@ _T = TypeVar("_T")
 
 
 class Ledger:
-    """In each wake: `hear` every frame, `sync`; then `measured` and `sync` if there are new readings; then `compose`.
+    """In each wake: `hear` every frame, `sync`; then `measured` and `sync` if there are new readings; then `compose`,
+    and `take_said`.
 
     While `now_s` is below `idle_until_s`, `sync` would do nothing, and neither would `compose` but for the `head`.
     No method raises because of the disk or of what was heard. `sync` reports such trouble in its notes.
@@ -68,7 +70,8 @@ class Ledger:
         self._doubts: dict[int, bool] = {}  # peers whose logs are yet to be checked, and whether they began empty
         self._result = Synced([], [], [])
         self._lone: Sequence[Reading] = ()
-        self._untold: list[Reading] = []  # acknowledged, and yet to be said for the neighbours
+        self._untold = untold.Untold(own_address)
+        self._old_rows: dict[Reading, float] = {}  # of a field log, and until when each waits to be given back
         self._failing = self._has_met = False
         self._saved_delivery = b""
         self._taken = True  # something may be waiting for a commit
@@ -95,7 +98,10 @@ class Ledger:
         if reading.b != self._own and 0 <= reading.range_m <= packing.MAX_RANGE_M:
             self._taken, self.idle_until_s = True, -math.inf
             rounded = reading._replace(range_m=round(reading.range_m * 100) / 100)
-            self._attempt(lambda exchange: exchange.measured(rounded))
+            if (due_s := self._given_back_s(rounded)) > self._now_s:
+                self._old_rows[rounded] = due_s
+            else:
+                self._attempt(lambda exchange: exchange.measured(rounded))
 
     def submit(self, now_s: float, key: str, peer: int, range_m: float, may_date: bool = True) -> bool:
         """Takes a reading from outside, to be synced in the next wake. True once it is acknowledged.
@@ -145,7 +151,7 @@ class Ledger:
             self._commit(exchange)
             exchange.outbox.relax(entries)
             exchange.spares.drop(entries)
-            self._untold = [each for each in self._untold if mark_of(each) not in marks]
+            self._untold.waiting = [each for each in self._untold.waiting if mark_of(each) not in marks]
             self.admission.note_collection()
             self.copies.note_collection()
             return True
@@ -195,6 +201,9 @@ class Ledger:
     def sync(self, now_s: float) -> Synced:
         """Acts on everything taken since the last call, in at most one commit."""
         self._now_s = now_s
+        for row in [row for row, due_s in self._old_rows.items() if due_s <= now_s]:
+            del self._old_rows[row]
+            self.record(row)
         if self._taken or self._failing or self._inbox or self._doubts:
             self._taken = False
             self._attempt(self._sync)
@@ -209,14 +218,14 @@ class Ledger:
             self._attempt(self._copy)
             self._has_met = True
         is_strained = self.means.is_scarce or self.load.delivery.is_poor  # there it would keep a stake from its place
-        if self._untold and not (is_strained and self.admission.is_busy):
-            self._attempt(self._retell)
+        is_yielding = self._stamp and now_s < self._booted_s + YIELD_ROUNDS * self._round_s  # to its refill
+        if self._untold.waiting and not (is_yielding or (is_strained and self.admission.is_busy)):
+            self._attempt(lambda exchange: self._untold.tell(exchange.spares, self.load.census, now_s))
         if self._has_met:
             self._has_met = False
             self.overhearer.choose(self.senders.heard_s, now_s - MISSING_ROUNDS * self._round_s)
         self._review()
-        result, self._result = self._result, Synced([], [], [])
-        return result
+        return self.take_said()
 
     @property
     def due_s(self) -> float:
@@ -295,10 +304,18 @@ class Ledger:
             return b""
         self._composed_s, self._announcements = now_s, max(self._announcements - 1, 0)
         self._composed += 1
-        section = self.head + (self._exchange.outbox.compose(now_s, room - len(self.head)) if self._exchange else b"")
+        section = self.head
+        if exchange := self._exchange:
+            section += exchange.outbox.compose(now_s, room - len(section))
+            self._note(exchange.take_said(now_s))
         if spares := self._due_spares(now_s):
             section += spares.compose(now_s, room - len(section))
         return section if self.load.saving else section + self.overhearer.compose(room - len(section))
+
+    def take_said(self) -> Synced:
+        """The readings whose answers `compose` has just said. If they are not taken, the next `sync` returns them."""
+        result, self._result = self._result, Synced([], [], [])
+        return result
 
     @property
     def backlog(self) -> int:
@@ -350,11 +367,14 @@ class Ledger:
     def is_unanswered(self, reading: Reading) -> bool:
         return reading.b in self._links and reading in self._links[reading.b].offers.owed
 
-    def _retell(self, exchange: Exchange) -> None:
-        """After a restart, its few bytes go first to asking for its refill and answering it."""
-        untold, self._untold = self._untold, []
-        from_s = max(self._now_s, self._booted_s + YIELD_ROUNDS * self._round_s * bool(self._stamp))
-        exchange.spares.retell(*to_retell(untold, self._own, self.load.census), from_s)
+    def _given_back_s(self, row: Reading) -> float:
+        """By when bystanders have given back any reading of a field log's row that both its ends have lost."""
+        twins, stamps = self.means.twins, (self._stamp, self.senders.stamp_of(row.b))
+        if twins is None or not (all(stamps) and any(map(wire.began_empty, stamps))):
+            return -math.inf
+        boots_s = [self._now_s - wire.age_s(each, self._now_s, self._round_s) for each in stamps]
+        is_older = row.t_s - twins.apart_s(row.t_s) < min(boots_s) + self._round_s
+        return max(boots_s) + GIVING_BACK_ROUNDS * self._round_s if is_older else -math.inf
 
     def _is_rested(self, now_s: float, rounds: float = ANNOUNCE_ROUNDS) -> bool:
         return now_s >= self._composed_s + rounds * self._round_s
@@ -383,7 +403,9 @@ class Ledger:
         is_busy = self._announcements or self._failing or self._taken or self._doubts or load.saving
         is_busy = is_busy or any(link.tries <= self.means.tries for link in self._links.values())
         if exchange and not is_busy and exchange.outbox.urgency(now_s) == NOTHING:
-            quiet_s = min(exchange.outbox.quiet_until_s, exchange.spares.due_s, self._rota.due_s)
+            quiet_s = min(
+                exchange.outbox.quiet_until_s, exchange.spares.due_s, self._rota.due_s, *self._old_rows.values()
+            )
             self.idle_until_s = min(quiet_s, self.copies.due_s, self._roll_call.due_s, load.rises_s)
 
     def _between_wakes(self, act: Callable[[Exchange], bool]) -> bool:
@@ -402,6 +424,7 @@ class Ledger:
         cursors: dict[int, wire.Cursor] = {}
         spares: list[wire.Spare] = []
         overheard: list[Reading] = []
+        exchange.is_crowded = self.load.census > CROWD
         if exchange.is_stuck:
             self._attempt(self._commit)
             if exchange is not self._exchange:
@@ -426,8 +449,12 @@ class Ledger:
                     each for each in records if isinstance(each, wire.Spare) and (is_followed or not each.is_local)
                 ]
                 overheard += self.overhearer.hear(sender, records) if is_followed else ()
-            if any(news in (News.MET, News.RESTARTED) for *_, news in self._inbox):
+                if self.means.twins and self._stamp:
+                    self._take_given_back(exchange, records, heard_s)
+            if met := {sender for sender, *_, news in self._inbox if news in (News.MET, News.RESTARTED)}:
                 exchange.spares.say_again(self._now_s)
+                if self.means.twins and (emptied := met & self.senders.emptied(self._now_s)):
+                    exchange.spares.give_back(emptied, self._now_s)
             if not exchange.is_stuck:
                 self._commit(exchange)
                 self.overhearer.codes += exchange.take_answered()
@@ -436,6 +463,11 @@ class Ledger:
             self._pay_doubts(exchange)
             for peer, theirs in cursors.items():
                 exchange.take_cursor(peer, theirs, self._now_s)
+
+    def _take_given_back(self, exchange: Exchange, records: list[wire.Record], heard_s: float) -> None:
+        told = (each for spare in records if isinstance(spare, wire.Spare) for each in spare.readings)
+        lost = [each for each in told if self._own in each[:2] and exchange.take_given_back(each, heard_s)]
+        self._doubt(peer_of(each, self._own) for each in lost)
 
     def _doubt(self, peers: Iterable[int]) -> None:
         self._doubts = dict.fromkeys(sorted(peers), False) | self._doubts
@@ -517,17 +549,22 @@ class Ledger:
         is_write, late = exchange.book.is_due, {entry.peer for entry in exchange.book.waiting if exchange.is_stuck}
         if is_write and (state := self.load.delivery.state()) != self._saved_delivery:
             exchange.slots[delivery.SLOT] = self._saved_delivery = state
-        fresh, acks, notes = exchange.commit(self._now_s, self.evidence_s)
-        self._untold += (each for each in fresh if each.last_s >= self._booted_s - self._round_s)  # not a refill's
-        self._result.fresh.extend(reading for reading in fresh if reading.last_s >= self._fresh_from_s)
+        new = self._untold.wanted(exchange.newly_firm, self.load.census)
+        if is_write:
+            exchange.slots |= self._untold.slots(new, exchange.spares)
+        self._note(exchange.commit(self._now_s, self.evidence_s))
+        self._untold.waiting += new
         if self._failing and is_write:
             self._failing = False
-            notes.append("the disk works again")
-        self._result.acks.extend(acks)
-        self._result.notes.extend(notes)
+            self._result.notes.append("the disk works again")
         if late:  # they may have lost their disks while this commit was failing
             self._doubt(filter(self.senders.stamp_of, late))
         exchange.book.recount()
+
+    def _note(self, synced: Synced) -> None:
+        self._result.fresh.extend(reading for reading in synced.fresh if reading.last_s >= self._fresh_from_s)
+        self._result.acks.extend(synced.acks)
+        self._result.notes.extend(synced.notes)
 
     def _attempt(self, act: Callable[[Exchange], _T]) -> _T | None:
         """Acts on the exchange. If the disk fails, nothing that waited for it is acknowledged, and None is returned."""
@@ -540,6 +577,7 @@ class Ledger:
                 self._exchange = Exchange(self._own, self._disk, self._round_s, *parts, self._unsure_before_s)
                 self._doubt(filter(self.senders.stamp_of, self._exchange.book.tallies))
                 self._links = self._exchange.outbox.links
+                self._untold.resume(self._disk.slot(untold.SLOT), self._exchange.book)
                 if self.evidence_s is None:
                     self.evidence_s = self._disk.evidence_s()
             return act(self._exchange)

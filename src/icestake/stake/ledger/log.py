@@ -9,7 +9,7 @@ from icestake.stake.ledger.capacity import BULK_ROUNDS, Means
 from icestake.stake.ledger.cursor import name_of, names_in
 from icestake.stake.ledger.disk import Changes, Disk, Entry, peer_of
 from icestake.stake.ledger.packing import rough_bytes
-from icestake.stake.ports import Reading
+from icestake.stake.ports import DAY_S, Reading
 
 LOG_BYTES = wire.BATCH_BYTES + 1  # what a log's first reading costs beyond its rough size
 UNASKED_BYTES = LOG_BYTES + wire.CURSOR_BYTES  # so short a log is sent without asking whether it is needed
@@ -96,6 +96,12 @@ class Log:
         t_s = int(reading.t_s)
         held = next((each.reading for each in self._disk.log(entry.peer, t_s, t_s) if self._name(each) == name), None)
         return None if (entry.peer, held) in self._drop else held
+
+    def newest(self, peer: int) -> Reading | None:
+        """Of the link's readings on the disk. None is over a day long."""
+        tally = self.tallies.get(peer)
+        entries = self._disk.log(peer, int(tally.newest_s - DAY_S)) if tally else []
+        return next((each.reading for each in reversed(entries) if not each.is_copy(self._own)), None)
 
     def twin_of(self, entry: Entry) -> Entry | None:
         """Another reading that was made of the same row of a field log."""

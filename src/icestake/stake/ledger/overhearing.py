@@ -2,7 +2,8 @@
 
 An offer may yet be refused. So a bystander keeps it only once it has also heard the answer's code, from either end.
 The asker says that code once more, for those of its neighbours that are out of the other end's earshot.
-Only the asker's neighbours hear the offer, so the other end says the reading itself.
+Only the asker's neighbours hear the offer, so the other end's answer quotes it. A submission may be refused even
+after its answer, so that end's neighbours keep it from its echo, once that has been answered.
 """
 
 import heapq
@@ -10,16 +11,15 @@ import math
 from collections.abc import Iterable, Iterator, Mapping
 
 from icestake.stake.ledger import records as wire
-from icestake.stake.ledger.backlog import CROWD
 from icestake.stake.ledger.records import Cargo, Reply
 from icestake.stake.ports import ADDRESS_BYTES, Reading
 
 # journal/readings/overheard-copies.md has the figures behind these.
 FOLLOWED = 12  # senders that a stake overhears, and so about the most bystanders that keep one reading
 MOST_AWAITED = 64  # offers whose answers a bystander listens for: several for each sender that it follows
-THIN = 6  # a stake that hears fewer others has all its readings passed on by them
 _RING = 256**ADDRESS_BYTES
-_UNSETTLED = Cargo.OFFER, Cargo.REOFFER, Cargo.ECHO, Cargo.PROMPT_ECHO
+_ECHOES = Cargo.ECHO, Cargo.PROMPT_ECHO
+_UNSETTLED = Cargo.OFFER, Cargo.REOFFER, *_ECHOES
 
 
 class Overhearer:
@@ -40,7 +40,7 @@ class Overhearer:
         self._arc = self._ahead(self.followed[-1]) if len(self.followed) == FOLLOWED else math.inf
 
     def hear(self, sender: int, records: Iterable[wire.Record]) -> Iterator[Reading]:
-        """The readings that these show to be acknowledged. Only its asker can say so of a submission."""
+        """The readings that these show to be acknowledged. An answer to its offer does not, for a submission."""
         for record in records:
             if isinstance(record, wire.Overheard) and record.cargo is Cargo.REFILL:
                 yield from record.readings()
@@ -50,8 +50,8 @@ class Overhearer:
                     del self._awaited[next(iter(self._awaited))]
             elif isinstance(record, wire.Answers) and record.reply is Reply.HELD and self._awaited:
                 for code in filter(self._awaited.__contains__, record.each):
-                    readings = self._awaited[code].readings()
-                    if all(reading.a == sender or not reading.key for reading in readings):
+                    readings, is_echo = self._awaited[code].readings(), self._awaited[code].cargo in _ECHOES
+                    if is_echo or all(reading.a == sender or not reading.key for reading in readings):
                         del self._awaited[code]
                         yield from readings
 
@@ -64,12 +64,3 @@ class Overhearer:
 
     def _ahead(self, sender: int) -> int:
         return (sender - self._own) % _RING
-
-
-def to_retell(acknowledged: Iterable[Reading], own_address: int, census: int) -> tuple[list[Reading], int]:
-    """What to say at once, so that a reading is kept round both ends of its link; and how often it is to be passed on.
-
-    In a crowd, the asker's dozen followers are enough. See journal/readings/retell-at-once.md.
-    """
-    is_thin, is_of_use = census < THIN, 1 < census <= CROWD
-    return [each for each in acknowledged if is_of_use and (is_thin or each.b == own_address)], int(is_thin)

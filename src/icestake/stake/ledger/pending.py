@@ -38,6 +38,7 @@ ECHO_ROUNDS = 6  # an echo waits until its asker has had no queue for so long, s
 STALLED_TRIES, SILENT_TRIES = 4, 10
 STALLED_SNUBS = 24  # a peer that talks but never answers has a failing disk ...
 SNUBBED_ROUNDS = 8  # ... and is asked this seldom
+QUOTES = 2  # sendings of an answer that quote its offer; any further ones give only the code
 SLOW_ROUNDS = 3  # a repeat waits so long at most for a slow answer, or 50 rounds would hold too few tries
 COLLIDING_REPEATS = 2  # of an answer, which is far cheaper than the repeats that its loss would bring
 LATE_FLIGHTS = 16  # records of a link that are given up for lost, but whose answer would still count
@@ -155,12 +156,19 @@ class _Answer:
     reply: Reply
     due_s: float
     repeats: int
+    quote: bytes = b""
+    quotes: int = QUOTES
+
+    @property
+    def size(self) -> int:
+        return 1 + (len(self.quote) or wire.CODE_BYTES)
 
 
 class Outbox:
     def __init__(self, own_address: int, round_s: float, means: Means) -> None:
         self.links: dict[int, Link] = {}  # only those with something pending
         self.is_answer_urgent = False  # so it must not wait for a full frame
+        self.answered: list[bytes] = []  # the codes of the answers that `compose` has said, until they are taken
         self.quiet_until_s = math.inf  # nothing is ready before this
         self._own, self._round_s, self._means = own_address, round_s, means
         self._answers: dict[bytes, _Answer] = {}  # by code, oldest first
@@ -275,12 +283,12 @@ class Outbox:
             self._has_submissions &= bool(self.links)
             self._changed()
 
-    def answer(self, reply: Reply, code: bytes, now_s: float, hurry: bool, repeats: int) -> None:
+    def answer(self, reply: Reply, code: bytes, now_s: float, hurry: bool, repeats: int, quote: bytes = b"") -> None:
         """Queues an answer. One that saves a long resend is worth `repeats` in the following frames."""
         self._changed()
         due_s = -math.inf if hurry else self._after(now_s, ANSWER_HOLD_ROUNDS)
         repeats = max(repeats, COLLIDING_REPEATS) if self._means.shared_bps else repeats
-        self._answers[code] = _Answer(reply, due_s, repeats)
+        self._answers[code] = _Answer(reply, due_s, repeats, quote)
 
     def heard(self, link: Link, heard_s: float, busy: bool) -> None:
         """The peer spoke without answering all. Unless it is busy, the records or their answers were lost."""
@@ -355,7 +363,8 @@ class Outbox:
         """The room in which every ready lane can make progress. With `most`, one for them all, up to that."""
         if now_s < self.quiet_until_s:
             return 0
-        room, size = LEAST_ROOM, (wire.CODE_BYTES + 0.25) * (len(self._answers) + len(self._repeats))
+        answers = (*self._answers.values(), *self._repeats.values())
+        room, size = LEAST_ROOM, sum(each.size if each.quote else wire.CODE_BYTES + 0.25 for each in answers)
         for link, lane, ride_s, _ in self._lanes():
             if ride_s <= now_s and (first := next(self._unsent(link, lane, now_s), None)):
                 room = max(room, self._room_for(link, first))
@@ -368,7 +377,7 @@ class Outbox:
         size = sum(
             len(link.asking) + link.offers.size + LOG_BYTES * len(link.offers.owed) for link in self.links.values()
         )
-        return int(size) + (wire.CODE_BYTES + 1) * (len(self._answers) + len(self._repeats)) + LOG_BYTES
+        return int(size) + sum(each.size for each in (*self._answers.values(), *self._repeats.values())) + LOG_BYTES
 
     def compose(self, now_s: float, room: int) -> bytes:
         """Answers first, as each one stops a resend; then the lanes in their turn; then the last answers again.
@@ -382,7 +391,8 @@ class Outbox:
         section, self._repeats = b"", {}
         if self._answers:
             kept = min(sum(LOG_BYTES + int(lane.size) + wire.CURSOR_BYTES for _, lane in ready), room // 2)
-            section = self._pack_answers(self._answers, now_s, room - kept)
+            first = next(iter(self._answers.values()))
+            section = self._pack_answers(self._answers, now_s, max(room - kept, min(first.size, room)))
         self.is_answer_urgent &= bool(self._answers)
         self._is_repairs_turn ^= True
         old_s = -math.inf if self._is_repairs_turn else now_s - YIELD_ROUNDS * self._round_s
@@ -473,11 +483,14 @@ class Outbox:
         return wire.pack_batch(self._own, peer, cargo, [reading], self._means.max_room - wire.HEAD_BYTES)[0]
 
     def _pack_answers(self, answers: dict[bytes, _Answer], now_s: float, room: int) -> bytes:
-        section, sent = wire.pack_answers({code: answer.reply for code, answer in answers.items()}, room)
+        quotes = {code: answer.quote for code, answer in answers.items() if answer.quote}
+        section, sent = wire.pack_answers({code: answer.reply for code, answer in answers.items()}, room, quotes)
+        self.answered += sent
         for code, answer in [(code, answers.pop(code)) for code in sent]:
             if answer.repeats and (self._means.shared_bps or not self._answers):
                 due_s = self._after(now_s, 1) if answer.repeats > 1 and not self._means.shared_bps else math.inf
-                self._repeats[code] = _Answer(answer.reply, due_s, answer.repeats - 1)
+                quote = answer.quote * (answer.quotes > 1)
+                self._repeats[code] = _Answer(answer.reply, due_s, answer.repeats - 1, quote, answer.quotes - 1)
         return section
 
     def _parts(self, link: Link, lane: Lane, now_s: float) -> list[list[Reading]]:

@@ -1,12 +1,13 @@
 """The ledger's section of a frame: an optional boot stamp, an optional notice, then records.
 
 There are three kinds of record. A *batch* carries readings, a *cursor* says what its sender holds, and an *answer*
-quotes the code of either. A batch of *spares* is for everyone, and gets no answer. docs/wire.md gives the layout.
+gives the code of either. An answer can also *quote* a whole offer, for the stakes that did not hear it.
+A batch of *spares* is for everyone, and gets no answer. docs/wire.md gives the layout.
 """
 
 import hashlib
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from enum import IntEnum
 from typing import NamedTuple
@@ -26,7 +27,8 @@ MAX_GROUP = 16  # answers under one header
 FIRST_NOTICED, NOTICE_STEP = 0.75, 1 / 40  # of a stake's limit
 # Header bytes. Each kind takes the values up to the next.
 _HELD, _BUSY, _NOTICE, _REFILLING, _REFUSED, _CURSOR, _BATCH = 0x00, 0x10, 0x20, 0x30, 0x40, 0x44, 0x46
-_SHORT_BATCH = STAMP_FLAG - _BATCH - 1  # a header holds a length up to this
+_QUOTE, _BUSY_QUOTE = 0x7E, 0x7F
+_SHORT_BATCH = _QUOTE - _BATCH - 1  # a header holds a length up to this
 
 
 class Cargo(IntEnum):
@@ -157,18 +159,31 @@ def notice_of(after_stamp: bytes) -> Notice | None:
     return Notice(FIRST_NOTICED + (header % 16 - 1) * NOTICE_STEP if header % 16 else 0.0, header >= _REFILLING)
 
 
-def pack_answers(replies: dict[bytes, Reply], room: int) -> tuple[bytes, list[bytes]]:
-    """As many of the answers as fit, and their codes."""
-    section, sent = b"", []
+def pack_quote(asker: int, own: int, offer: Batch) -> bytes:
+    """The offer as its asker sent it, but with the asker's tag. Empty if it was packed in some other way."""
+    record, _ = pack_batch(asker, own, offer.cargo, offer.readings, BATCH_BYTES + _SHORT_BATCH)
+    return record[:1] + tag(asker) + record[BATCH_BYTES:] if code(record, asker, own) == offer.code else b""
+
+
+def pack_answers(
+    replies: dict[bytes, Reply], room: int, quotes: Mapping[bytes, bytes] | None = None
+) -> tuple[bytes, list[bytes]]:
+    """As many of the answers as fit, and their codes. One that has a quote goes only as that."""
+    section, sent, quotes, flag_at = b"", [], quotes or {}, -1
     for each, reply in replies.items():
+        if each in quotes and len(section) + 1 + len(quotes[each]) <= room:
+            section, flag_at = section + bytes((_QUOTE,)) + quotes[each], len(section)
+            sent.append(each)
         if reply is not Reply.HELD and len(section) + 1 + CODE_BYTES <= room:
             section += bytes((_REFUSED | reply,)) + each
             sent.append(each)
-    held = [each for each, reply in replies.items() if reply is Reply.HELD]
+    held = [each for each, reply in replies.items() if reply is Reply.HELD and each not in quotes]
     while count := max(min(len(held), MAX_GROUP, (room - len(section) - 1) // CODE_BYTES), 0):
         sent += held[:count]
         section += bytes(((_BUSY if len(sent) < len(replies) else _HELD) | count - 1,)) + b"".join(held[:count])
         del held[:count]
+    if flag_at >= 0 and len(sent) < len(replies):
+        section = section[:flag_at] + bytes((_BUSY_QUOTE,)) + section[flag_at + 1 :]
     return section, sent
 
 
@@ -223,6 +238,12 @@ def unpack(section: bytes, sender: int, receiver: int, overhears: bool = False) 
             records.append(Answers(Reply(header - _REFUSED), section[start + 1 : at]))
         elif header >= STAMP_FLAG:
             raise ValueError("no such kind of record")
+        elif header >= _QUOTE:
+            if not 0 < (size := int.from_bytes(section[at : at + 1]) - _BATCH) <= _SHORT_BATCH:
+                raise ValueError("a quote of no offer")
+            at += BATCH_BYTES + size
+            if overhears or section[start + 2 : at - size] == own_tag:
+                records += _unpack_quote(section[start:at], sender, receiver)
         elif header >= _CURSOR:
             size = COUNT_BYTES + SUM_BYTES if header < _BATCH else header - _BATCH
             if not size:
@@ -246,6 +267,14 @@ def _unpack_addressed(record: bytes, body: bytes, ends: tuple[int, int]) -> Curs
         length, total = int.from_bytes(body[:COUNT_BYTES]), int.from_bytes(body[COUNT_BYTES:])
         return Cursor(quoted, length, total, is_reply(record))
     return Batch(quoted, *_unpack_batch(body, ends))
+
+
+def _unpack_quote(record: bytes, sender: int, receiver: int) -> list[Record]:
+    """It is as if the offer had been heard, and then its answer."""
+    ends, body = (int.from_bytes(record[2 : 1 + BATCH_BYTES], "little"), sender), record[1 + BATCH_BYTES :]
+    quoted = code(record[1:2] + tag(sender) + body, *ends)
+    answer = Answers(Reply.HELD, quoted, record[0] == _BUSY_QUOTE)
+    return [answer] if ends[0] in (receiver, sender) else [Overheard(quoted, _cargo_of(body), body, ends), answer]
 
 
 def _cargo_of(body: bytes) -> Cargo:

@@ -4,6 +4,7 @@ import math
 
 from icestake.errors import LaterError
 from icestake.stake.clock.timekeeper import Timekeeper
+from icestake.stake.ledger.exchange import Synced
 from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.model import Model
 from icestake.stake.ports import Output, Reading
@@ -31,7 +32,14 @@ class Bookkeeper:
 
     def sync(self, now_s: float) -> tuple[list[Reading], list[str]]:
         """Returns the readings that are new on the disk, and lines for the operator."""
-        fresh, acks, notes = self._ledger.sync(now_s)
+        return self._take(self._ledger.sync(now_s), now_s)
+
+    def take_said(self, now_s: float) -> tuple[list[Reading], list[str]]:
+        """The same after a wake's frames, for the readings that its answers have acknowledged."""
+        return self._take(self._ledger.take_said(), now_s)
+
+    def _take(self, synced: Synced, now_s: float) -> tuple[list[Reading], list[str]]:
+        fresh, acks, notes = synced
         self._acks += acks
         for reading in fresh:
             if reading.b == self._neighbours.address:
