@@ -10,12 +10,12 @@ from scipy.spatial import KDTree
 from icestake.field.ground import Ground
 from icestake.field.links.reading_age import link_ages_s
 from icestake.field.survey import Moment
+from icestake.field.zones.forgotten import BEFORE_S
 from icestake.stake.hazard_map.grid import RANGE_CELLS, Chart
 from icestake.stake.integrity.gaps.amnesia import CROSSED_SHARE
 from icestake.stake.ports import DAY_S
 
 LASTS_S = 4 * DAY_S  # from a reading. A crack that is too slow for a stake's alarm gains about 0.6 m at most
-BEFORE_S = 300.0  # a reading is surely from before a wipe, whose time is rounded
 NEAR_CELLS = 0.75 * RANGE_CELLS  # the stakes so near a cell have the links that cross it
 
 

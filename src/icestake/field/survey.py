@@ -45,6 +45,7 @@ from icestake.field.zones.broken_links import (
     torn_links,
 )
 from icestake.field.zones.enclosed import enclosed_ground
+from icestake.field.zones.forgotten import forgotten_bars
 from icestake.field.zones.hazard_files import read_hazards
 from icestake.field.zones.inspections import in_force, read_inspections, ridden_on, write_offs
 from icestake.field.zones.riding import Rides
@@ -691,7 +692,17 @@ class Moment:
         if survey.news:
             unread = unread_links(self._unanswered, links, self.stakes.names, t_s)
             bars += [Bar(each.area, each.since_s) for each in link_bars(*unread, self._trail, shapely.Polygon())]
-        return bars + self._unchecked_bars
+        return bars + self._forgotten_bars + self._unchecked_bars
+
+    @cached_property
+    def _forgotten_bars(self) -> list[Bar]:
+        """A full record has the readings that wiped stakes have lost. An office may never have had them."""
+        survey = self.survey
+        if not survey.news or len((wipes := survey.news.wipes(self.t_s))[0]) < 2:
+            return []
+        visits = [each for each in survey.inspections if wipes[1].min() <= each.t_s <= self.t_s and not each.stakes]
+        known = survey.planted_s, survey.ranging.links, self._trail, self.t_s, list(map(self._carried, visits))
+        return forgotten_bars(wipes, *known)
 
     @cached_property
     def _unchecked_bars(self) -> list[Bar]:

@@ -201,7 +201,7 @@ class Intake:
         for t_s, about, kind, raised in known:
             item = {"about": self._ids[about], "kind": kind, "raised": raised}
             rows["news"].append(common | item | {"of_s": t_s})
-            rows["reported"] += [] if kind == parcels.READ else [common | item | {"t_s": t_s}]
+            rows["reported"] += [common | item | {"t_s": t_s}] if kind in parcels.ALARM_KINDS else []
         return len(known) == len(standing.items)
 
     def _add_swept(self, label: Label, received_s: float | None, parcel: bytes, latest_s: float) -> bool:

@@ -1,5 +1,7 @@
 """For which stakes the office's news is fresh and whole, so that its map may rest on them."""
 
+from functools import cached_property
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -9,6 +11,7 @@ from icestake.office.sweeps import Bits
 from icestake.record.reader import Record
 from icestake.record.run import Run
 from icestake.stake.ports import DAY_S
+from icestake.stake.uplink.parcels import WIPED
 from icestake.stake.uplink.periods import ALARMED_S, KEPT_S, lease_s
 from icestake.storage.reading_ids import is_measured
 
@@ -58,6 +61,16 @@ class News:
         raised_s = np.maximum(bits.since_s, bits.t_s - ALARMED_S - self._lease_s)  # at the earliest
         needed_s = self._latest(stake[is_told], raised_s[is_told])
         return needed_s > self._latest(self._stake[whole], self._t_s[whole])
+
+    def wipes(self, t_s: float) -> tuple[np.ndarray, np.ndarray]:
+        """The stake and the time of each boot with an empty disk by then that any standing has named."""
+        named = self._wipes.filter(pc.field("of_s") <= t_s)
+        return self._run.record.places(named["stake"]), named["of_s"].to_numpy()
+
+    @cached_property
+    def _wipes(self) -> pa.Table:
+        items = _rows(self._run.record, "news", ["stake", "of_s", "kind"]).filter(pc.field("kind") == WIPED)
+        return items.group_by(["stake", "of_s"], use_threads=False).aggregate([])
 
     def _newest(self, rows: np.ndarray) -> np.ndarray:
         """For each stake, the row of its newest standing among these that came by radio, or -1."""

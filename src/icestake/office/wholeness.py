@@ -6,15 +6,15 @@ from collections.abc import Iterator
 import numpy as np
 import pyarrow as pa
 
-from icestake.stake.uplink.parcels import READ
+from icestake.stake.uplink.parcels import READ, WIPED
 
 
 def held_items(news: pa.Table, reported: pa.Table, acks: pa.Table) -> list[bool]:
-    """For each row of `news`, whether `reported` has its alarm, or `acks` its reading."""
+    """For each row of `news`, whether `reported` has its alarm, or `acks` its reading. A wipe needs no more."""
     named_s = news["of_s"].to_numpy()
     held = set(_dated(reported, named_s, "stake", "about", "kind"))
     held.update((t_s, *ends, READ) for t_s, a, b in _dated(acks, named_s, "a", "b") for ends in ((a, b), (b, a)))
-    return [each in held for each in _columns(news, "of_s", "stake", "about", "kind")]
+    return [each in held or each[-1] == WIPED for each in _columns(news, "of_s", "stake", "about", "kind")]
 
 
 def are_whole(standings: pa.Table, news: pa.Table, is_held: list[bool]) -> list[bool]:

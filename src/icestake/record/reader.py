@@ -77,7 +77,7 @@ class Record:
         self.names = list(ids)
         self._known = pa.array(self.names, pa.string())
         self._sources: dict[str, dict[object, _Part | pa.Table]] = {
-            table: {} for table in (*SCHEMAS, "sweeps", "batteries")
+            table: {} for table in (*SCHEMAS, "sweeps", "news", "batteries")
         }
         self._parts: dict[str, dict[object, list[_Chunk]]] = {}
         self._chunks: dict[str, list[_Chunk]] = {}

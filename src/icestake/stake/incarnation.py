@@ -119,6 +119,9 @@ class Incarnation:
         parts = neighbours, outbox, ledger, self._crowd, anchors, self.belief, locator.censor, self.displacement
         self._reception = Reception(*parts, self._isolation, locator.slips, model, "particles" not in without)
 
+    def wiped_s(self) -> float:
+        return self._mapper.wiped_s(self._clock.now_s)
+
     def take_altitude(self, altitude_m: float) -> None:
         self._framer.altitude = code = wire.altitude_code(altitude_m)
         self.neighbours.set_altitude(code)

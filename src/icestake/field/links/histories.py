@@ -30,6 +30,10 @@ class Histories:
     _: KW_ONLY
     taped: frozenset[tuple[int, float]] = frozenset()  # the pair and time of each tape that follows the radio's last
 
+    @classmethod
+    def unread(cls, a: np.ndarray, b: np.ndarray) -> "Histories":
+        return cls(a, b, np.zeros(len(a) + 1, int), *[np.empty(0)] * 5)
+
     def __len__(self) -> int:
         return len(self.a)
 

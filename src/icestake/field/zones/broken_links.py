@@ -87,6 +87,15 @@ def torn_links(
     return Suspects(torn, newest_s[torn], since_s[torn])
 
 
+def are_bridged(pairs: np.ndarray, links: Histories, t_s: float, by_s: np.ndarray, since_s: np.ndarray) -> np.ndarray:
+    """For each pair of stakes, whether a short chain of links joins them that were read by then, and have held since."""
+    if not len(pairs) or not len(links.t_s):
+        return np.zeros(len(pairs), bool)
+    around = _Around(links, np.where(_has_just_grown(links, t_s), -np.inf, links.newest_s(t_s)))
+    rows = zip(pairs.tolist(), since_s.tolist(), by_s.tolist(), strict=True)
+    return np.array([around.joins_stakes(a, b, after_s, _BREAK_HOPS, before_s) for (a, b), after_s, before_s in rows])
+
+
 def parted_links(links: Histories, t_s: float, trail: Trail, cut_s: np.ndarray, map_scale: float) -> Suspects:
     """Those whose ends have leapt apart since they were last read, and are still apart, whatever joins them now."""
     link, sound_s, seen_s = _leaps(links, t_s, trail, cut_s, map_scale)
@@ -206,12 +215,15 @@ class _Around:
         self._links_of = cache(self._list)
 
     def _list(self, stake: int) -> list[tuple[int, float, float]]:
-        rows = slice(self._firsts[stake], self._firsts[stake + 1])
+        rows = slice(*self._firsts.take([stake, stake + 1], mode="clip"))
         return list(zip(*(each[rows].tolist() for each in (self._peers, self._times_s, self._born_s)), strict=True))
 
     def joins(self, link: np.integer, since_s: float, hops: int, by_s: float = np.inf) -> bool:
         """Whether so many links that have been read since then, and were first read by `by_s`, join this one's ends."""
-        near, far = {int(self._links.a[link])}, {int(self._links.b[link])}
+        return self.joins_stakes(int(self._links.a[link]), int(self._links.b[link]), since_s, hops, by_s)
+
+    def joins_stakes(self, a: int, b: int, since_s: float, hops: int, by_s: float) -> bool:
+        near, far = {a}, {b}
         for _ in range(hops):
             own = (each for stake in near for each in self._links_of(stake))
             near, far = far, near | {peer for peer, t_s, born_s in own if t_s >= since_s and born_s <= by_s}

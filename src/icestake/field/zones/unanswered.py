@@ -99,9 +99,8 @@ def unread_links(
     place, is_read = {name: row for row, name in enumerate(names)}, links.counts_until(t_s) > 0
     ends = np.sort(np.array([(place[each.stake], place[each.about]) for each in alarms], int).reshape(-1, 2))
     is_new = ~np.isin(ends @ (len(names), 1), links.a[is_read] * len(names) + links.b[is_read])
-    since_s, (a, b), none = np.array([each.t_s for each in alarms])[is_new], ends[is_new].T, np.empty(0)
-    empty = Histories(a, b, np.zeros(len(a) + 1, int), none, none, none, none, none)
-    return Suspects(np.arange(len(a)), since_s, since_s), empty
+    since_s = np.array([each.t_s for each in alarms])[is_new]
+    return Suspects(np.arange(len(since_s)), since_s, since_s), Histories.unread(*ends[is_new].T)
 
 
 def opened_links(

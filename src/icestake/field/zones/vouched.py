@@ -68,6 +68,16 @@ def ground_between(xy: np.ndarray, sheet: DataSheet) -> shapely.Geometry:
     return _vouched(np.unique(xy, axis=0), sheet.link_range_m * sheet.terrain.map_scale, 0)
 
 
+def neighbours_among(xy: np.ndarray, range_m: float) -> np.ndarray:
+    """The pairs of rows within range that are sides of the triangles between these places. A row may be NaN."""
+    if len(rows := np.flatnonzero(np.isfinite(xy[:, 0]))) < 2:
+        return np.empty((0, 2), int)
+    corners = _triangulate(xy[rows]).simplices
+    sides = np.unique(np.sort(np.stack([corners, np.roll(corners, 1, axis=1)], axis=-1).reshape(-1, 2)), axis=0)
+    pairs = rows[sides[sides[:, 1] < len(rows)]]
+    return pairs[np.hypot(*(xy[pairs[:, 0]] - xy[pairs[:, 1]]).T) <= range_m]
+
+
 def _vouched(xy: np.ndarray, range_m: float, unplaced: int) -> shapely.Geometry:
     """Triangles of neighbours, then links and stakes that are in none, each with its apron."""
     mesh = _triangulate(xy)

@@ -76,6 +76,9 @@ class Mapper:
     def is_on_duty(self) -> bool:
         return bool(self.sweeper.duties)
 
+    def wiped_s(self, now_s: float) -> float:
+        return self._amnesia.wiped_s(now_s)
+
     def sift(self, heard: Sequence[Frame]) -> Sequence[Frame]:
         """Keeps the map's frames, and returns the rest."""
         if not (own := [frame for frame in heard if frames.is_of_the_map(frame[1])]):

@@ -1,12 +1,13 @@
-"""The news of a stake that bars ground, or that the office may lack: its alarms, and readings that show a step."""
+"""The news of a stake that bars ground, or that the office may lack: its alarms, its steps and its last wipe."""
 
+import math
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 
 from icestake.stake.ledger.disk import Disk, peer_of
 from icestake.stake.ledger.slot import Slot
 from icestake.stake.ports import Alarm, Reading
-from icestake.stake.uplink.parcels import ALARM_KINDS, READ, Item
+from icestake.stake.uplink.parcels import ALARM_KINDS, READ, WIPED, Item
 
 _SLOT = Slot("news", "<dQB?")  # an alarm's time, subject, kind, and whether it was raised
 
@@ -16,6 +17,7 @@ class Account:
         self._own, self._is_saved = own_address, True
         self._alarms: dict[Alarm, float] = {}  # when each was last raised, and cleared since
         self.readings: dict[Reading, None] = {}  # that show a link leaving its trend
+        self.wiped_s = -math.inf  # when it lost its disk, while its links may lack their past
 
     @property
     def has_opening(self) -> bool:
@@ -42,6 +44,8 @@ class Account:
         """The office goes by whole seconds. So a link's readings of one count once, and a clear follows its alarm."""
         named = {(min(each.last_s, now_s) // 1, peer_of(each, self._own)) for each in self.readings}
         items = [Item(*each, READ, True) for each in sorted(named)]
+        if self.wiped_s > -math.inf:
+            items.append(Item(min(self.wiped_s, now_s), self._own, WIPED, True))
         for alarm, t_s in self._alarms.items():
             cleared_s = self._alarms.get(alarm._replace(raised=False), now_s + 1) if alarm.raised else now_s + 1
             items.append(Item(min(t_s, cleared_s - 1), *alarm))

@@ -11,9 +11,9 @@ from icestake.stake.ledger import packing
 from icestake.stake.ports import ADDRESS_BYTES, Reading
 
 READINGS, AUDIT, STANDING, SWEPT, RECORD = 2, 8, 9, 10, 11  # a parcel's first byte. The other kinds are only in files
-READ = "reading"  # the one kind of item that is no alarm
+READ, WIPED = "reading", "wiped"  # the kinds of item that are no alarms
 ALARM_KINDS = "gps", "ranging", "moved", "clock", "lost", "cut", "opening", "speed", "spares", "unproven"
-ITEM_KINDS = *ALARM_KINDS[:7], READ, *ALARM_KINDS[7:]
+ITEM_KINDS = *ALARM_KINDS[:7], READ, *ALARM_KINDS[7:10], WIPED, *ALARM_KINDS[10:]
 CODE_BYTES, NAME_BYTES = 8, 4  # the first of a code's bytes are the same in both kinds of receipt
 HEAD_BYTES = 1 + ADDRESS_BYTES
 _AUDIT, LAST_S = struct.Struct("<IIH"), 2**32 - 1
@@ -22,7 +22,7 @@ _LINK_BYTES = ADDRESS_BYTES + 1
 
 
 class Item(NamedTuple):
-    """A change of an alarm, or a reading by its last result's time and its other end."""
+    """A change of an alarm; a reading by its last result's time and its other end; or a boot with an empty disk."""
 
     t_s: float
     about: int

@@ -62,6 +62,11 @@ class Voucher:
         if is_alarm:
             self._alarmed_s = now_s
 
+    def note_wipe(self, now_s: float) -> None:
+        """A stake whose clock was lost with its disk learns of that late, and may have sent standings without it."""
+        if self._told:
+            self.note_news(now_s, may_bar=True, is_alarm=False)
+
     def hasten(self) -> None:
         """For the first alarm of a gap, which should not wait a period behind the readings that foretold it."""
         self._next_s = min(self._next_s, self._sent_s + 1)

@@ -58,6 +58,11 @@ class Amnesia:
             self._keep(_NEVER, math.inf)
         return _NEVER
 
+    def wiped_s(self, now_s: float) -> float:
+        """When it lost its disk, if it is blind or may yet turn out to be. Otherwise minus infinity."""
+        self.forgotten_s(now_s)
+        return self._wiped_s
+
     @property
     def _blind_since_s(self) -> float:
         least = max(FEWEST_TORN, CROSSED_SHARE * len(self._first_s))
