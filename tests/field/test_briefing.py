@@ -159,6 +159,12 @@ def test_a_saved_route_is_cut_by_a_new_gap_a_hazard_or_old_news(tmp_path, suffix
     assert cut.kind == "hazard" and 30 < cut.along_m < 36 and NOTE in rechecked("--at", "12h")
 
 
+def test_a_table_of_stakes_is_no_route(run, tmp_path):
+    (path := tmp_path / "stakes.csv").write_text("id,x,y\ns0,425000,5150000\ns1,425045,5150000\n")
+    assert "lists stakes or places" in icestake("recheck", run, "--route", path, status=2)
+    assert "lists stakes" in icestake("handheld", run, "--route", path, "--out", tmp_path / "a.json", status=2)
+
+
 def test_a_file_with_no_way_is_never_called_clear(run, tmp_path):
     (path := tmp_path / "way.gpx").write_text('<gpx version="1.1" creator="a"><wpt lat="46.5" lon="8.02"/></gpx>')
     assert "no route or track" in icestake("recheck", run, "--route", path, status=2)

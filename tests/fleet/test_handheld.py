@@ -329,3 +329,19 @@ def test_it_bars_what_the_offices_file_bars_for_as_long_as_that_does(team):
     blank.save(team.paths["ground"])
     team.switch_on()
     assert team.live(3).clear.contains(BAR)
+
+
+def test_an_older_file_takes_no_listed_crevasse_away_even_after_a_restart(team):
+    def load(t_s, *areas):
+        bars = [
+            Avoided(kind="crevasse", name="1", area=each, seen=Sighting(t_s=t_s, area=each), is_loaded=True)
+            for each in areas
+        ]
+        blank_map("trial", team.nothing).model_copy(update={"t_s": t_s, "hazards": bars}).save(team.paths["ground"])
+        return team.live(2).clear
+
+    assert not load(3000.0, BAR).intersects(BAR) and not team.warnings("older")
+    assert not load(1000.0).intersects(BAR) and team.warnings("older than one that it has had")
+    team.switch_on()
+    assert (clear := team.live(3).clear).area and not clear.intersects(BAR)
+    assert load(3500.0).contains(BAR)

@@ -7,12 +7,19 @@ import shapely
 from icestake.engines.firmware import Stake
 from icestake.engines.sim import run_sim
 from icestake.field.survey import Survey
+from icestake.office import spool
+from icestake.office.folder import adding
+from icestake.office.intake import Intake
+from icestake.office.spool import Arrival
 from icestake.stake.core.alarms import Alarms
+from icestake.stake.ports import Ellipse, address
+from icestake.stake.uplink import standings, words
 from icestake.stake.uplink.parcels import READ, SWEPT, Item
 from icestake.stake.uplink.words import Label
+from icestake.world.instruments import stake_configs
 from icestake.world.scenario import load_scenario
-from tests.office.desk import READINGS, B, parcel
-from tests.office.surveys import X, Y, gap, grid, losing, route, rows_of, unheard
+from tests.office.desk import ESTIMATE, READINGS, B, parcel
+from tests.office.surveys import X, Y, gap, grid, icestake, losing, route, rows_of, unheard
 
 HOUR_S = 3600
 LEASE_H = 0.375
@@ -75,6 +82,16 @@ def test_a_standing_that_names_a_reading_counts_only_once_that_has_come(desk):
     assert [is_closed(desk, 1000.0, each) for each in sent] == [True, False]
 
 
+def test_news_is_of_any_link_until_all_its_items_have_come_and_then_of_those_that_they_name(desk):
+    items = Item(READINGS[0].t_s, B, READ, True), Item(850.0, B, "lost", True)
+    known = []
+    for each in *desk.standing(900.0, *items, most_bytes=30), parcel(READINGS[:1]):
+        is_closed(desk, 1000.0, each)
+        news = Survey([desk.root / "office"]).news
+        known.append((news.untold_s(1000.0)[0], news.stepped(1000.0)[0].tolist()))
+    assert known == [(900.0, [[0, 1]]), (-np.inf, [[0, 1]]), (-np.inf, [])]
+
+
 def test_only_a_fresh_bit_and_a_standing_of_the_last_two_days_keep_ground_clear(desk):
     assert not is_closed(desk, 600.0, *desk.standing(600.0))
     assert is_closed(desk, 600.0 + 1360)
@@ -82,6 +99,13 @@ def test_only_a_fresh_bit_and_a_standing_of_the_last_two_days_keep_ground_clear(
     assert not is_closed(desk, 47 * HOUR_S + 1340, desk.swept(47 * HOUR_S, Label()), parcel(READINGS))
     assert is_closed(desk, 47 * HOUR_S + 1360)
     assert is_closed(desk, 49 * HOUR_S, desk.swept(49 * HOUR_S, Label()))
+
+
+def test_status_says_that_it_is_the_office_which_lacks_a_stakes_word(desk):
+    assert is_closed(desk, 9000.0, *desk.standing(600.0), *desk.standing(8000.0, Item(7000.0, B, READ, True)))
+    said = icestake("status", desk.root / "office").output
+    assert "4 like 's0': the office lacks its newest word" in said and "'s1': no word of it has come" in said
+    assert "heard nothing" not in said and "publishes nothing" not in said
 
 
 def test_a_standing_under_another_stakes_number_is_named_and_not_taken(desk):
@@ -94,6 +118,34 @@ def test_the_office_bars_a_gap_within_the_hour_though_its_news_is_held_up(tmp_pa
     run = gapped(tmp_path, 4.1, losing(lambda t_s, parcel: t_s > 3 * HOUR_S and parcel[0] != SWEPT))
     assert (route(run, 1, 6.5), route(run / "office", 1, 2)) == (1, 0)
     assert route(run / "office", 1, 6.5) == 1
+
+
+def test_all_links_of_a_stake_are_closed_from_its_alarms_bit_until_the_details_come(tmp_path):
+    """A gap may cross any of them, further out than the ground of the stake itself."""
+    scenario = load_scenario(grid(tmp_path, 8, 4, (0, 4, 7, 24, 28, 31), [8], duration_s=2 * HOUR_S))
+    run_sim(scenario, tmp_path / "run", 1)
+    office, xy = tmp_path / "run" / "office", scenario.stakes.xy
+    links = [shapely.LineString(xy[[13, row]]) for row in np.flatnonzero(np.hypot(*(xy - xy[13]).T) < 80) if row != 13]
+    middles = shapely.centroid(links)
+
+    def add(parcel):
+        intake = Intake({address("s13"): "s13"}, (), scenario.by_number)
+        intake.add_parcels(label, [Arrival(2.0 * HOUR_S, parcel)])
+        with adding(office) as tables:
+            for name, rows in intake.tables().items():
+                tables.add(name, rows)
+        return Survey([office]).at(2 * HOUR_S)
+
+    label, calm = spool.Label.of(told := stake_configs(scenario, np.array([13]))[0]), Survey([office]).at(2 * HOUR_S)
+    assert shapely.contains(calm.ground().clear, middles).all()
+    flare = words.pack(words.Swept(2 * HOUR_S - 60, False, {Label(7104, True): 1 << told.number}))
+    clear = add(flare).ground().clear
+    assert clear.contains(shapely.Point(xy[9])) and not shapely.dwithin(clear, middles, 25).any()
+    (x, y), model = calm.places[13], label.model
+    estimate = ESTIMATE._replace(x=x, y=y, region=(Ellipse(x, y, 2.0, 2.0, 0.0),))
+    details = standings.rounded(2 * HOUR_S - 30, estimate, model)
+    after = add(standings.pack(details, address("s13"), told.number, model, 255)[0])
+    assert shapely.contains(after.ground().clear, middles).all()
 
 
 def test_the_office_has_the_readings_that_would_show_a_steady_crevasse_within_three_hours(tmp_path):

@@ -14,6 +14,7 @@ from icestake.field.ground import KINDS, Ground, Hazard
 from icestake.field.ruled_out import LASTS_S, is_lately_read, read_stakes
 from icestake.field.shapes import polygons_of
 from icestake.field.survey import Survey
+from icestake.field.unchecked import planned_links, unchecked_ground
 from icestake.record.handhelds import shape_of
 from icestake.stake.hazard_map.grid import Chart
 from icestake.stake.ports import DAY_S, DataSheet
@@ -174,6 +175,11 @@ class HandheldMap(_Part):
         hazards = [each.carried(t_s, sheet.terrain.max_speed_m_per_day / DAY_S) for each in self.hazards]
         return self.model_copy(update={"hazards": hazards})
 
+    def after(self, last: "HandheldMap") -> "HandheldMap":
+        """This blank map, with the bars that a newer one has brought. An old stick may have been copied over that."""
+        newer = [each for each in last.hazards if each.is_loaded and each.seen and each.seen.t_s > self.t_s]
+        return self.model_copy(update={"hazards": [*newer, *self.hazards]})
+
     def with_chart(self, chart: Chart, t_s: float, at: tuple[float, float], sheet: DataSheet) -> "HandheldMap":
         """This blank map, with what a handheld has heard."""
         heard = [
@@ -232,11 +238,19 @@ def blank_map(name: str, ground: Ground) -> HandheldMap:
     )
 
 
+def planned_bars(xy: np.ndarray, has_gps: np.ndarray, sheet: DataSheet) -> list[Avoided]:
+    """The ground that the planting waypoints leave on too few links. No stake can see that, and tell a handheld."""
+    range_m = sheet.radio.range_m * sheet.terrain.map_scale
+    area = unchecked_ground(planned_links(xy, sheet), xy, has_gps, range_m, bool(sheet.power))
+    seen = Sighting(t_s=0.0, area=area)
+    return [Avoided(kind="crevasse", name="too few links", area=area, seen=seen, is_loaded=True)] * (not area.is_empty)
+
+
 def with_bars(survey: Survey, known: Ground | None = None) -> HandheldMap:
     """The blank map, the recorded hazards, all that the record's links bar, and where they rule a gap out.
 
     It shows slow gaps days before any one stake can.
-    To one host's folder the links to other hosts seem torn, so it gives only the crevasses that it lists.
+    To one host's folder the links to other hosts seem torn, so it gives only its listed crevasses and the plan's bars.
     `known` ground is used if it is that of the present.
     """
     moment, nothing = survey.at(), shapely.Polygon()
@@ -249,6 +263,7 @@ def with_bars(survey: Survey, known: Ground | None = None) -> HandheldMap:
         for kind, name, area in (*found, ("crevasse", "possible gaps", nothing if is_partial else ground.broken))
         if not area.is_empty
     ]
+    bars += planned_bars(survey.waypoints, survey.gps, survey.stated) if is_partial else []
     ruled_out = RuledOut(t_s=ground.t_s, area=ground.clear, stakes=read_stakes(moment, ground))
     news = {"t_s": ground.t_s, "start": survey.start, "hazards": [*bars, *blank.hazards], "ruled_out": ruled_out}
     return blank.model_copy(update=news)

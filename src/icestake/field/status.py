@@ -140,10 +140,10 @@ def _causes(
     run: Run, t_s: float, newest: Estimates, usable: np.ndarray, silent: np.ndarray, is_from_office: bool
 ) -> np.ndarray:
     """Of each stake's closed region, as a key of `CAUSES`; None where it is usable."""
-    causes = np.full(len(run.ids), "silence" if is_from_office else "off", object)
+    causes = np.full(len(run.ids), "overdue" if is_from_office else "off", object)
     is_running = is_from_office | (np.fmax(newest.t_s, newest.next_s) >= t_s - 2 * run.round_s)
     causes[newest.stake[is_running]] = np.array(list(CAUSES), object)[newest.cause[is_running]]
-    causes[silent & (causes == "")] = "silence"
+    causes[silent & (causes == "")] = "overdue" if is_from_office else "silence"
     causes[usable] = None
     return causes
 
@@ -305,6 +305,9 @@ def _when(t_s: float, status: Data) -> str:
 
 
 def _silence(stake: Data, status: Data) -> str:
+    if status["office"]:
+        last_s = stake["published_s"]
+        return "no word of it has come" if last_s is None else f"its last place is of {_when(last_s, status)}"
     if stake["published_s"] is None:
         return "publishes nothing"
     if (stake["next_s"] or stake["published_s"]) < status["t_s"] * (1 - 2 / status["round"]):  # two rounds ago

@@ -32,7 +32,7 @@ from icestake.field.plan.terrain import Terrain, read_terrain
 from icestake.field.present import behind_s, is_abandoned, present_s, sure_s
 from icestake.field.shapes import polygons_of
 from icestake.field.speed_bound import with_raised_bound
-from icestake.field.unchecked import LIVE_S, unchecked_ground, unproven_text
+from icestake.field.unchecked import LIVE_S, live_links, planned_links, unchecked_ground, unproven_text
 from icestake.field.zones.bars import Bar, Lifts, bars_over, link_bars, pockets
 from icestake.field.zones.broken_links import (
     cut_since_s,
@@ -52,7 +52,7 @@ from icestake.field.zones.riding import Rides
 from icestake.field.zones.silenced import silenced_bars
 from icestake.field.zones.stretched import around, still_stretched, stretched_ground, stretched_stakes
 from icestake.field.zones.trail import Stops, Trail
-from icestake.field.zones.unanswered import LinkAlarms, opened_links, unread_links
+from icestake.field.zones.unanswered import LinkAlarms, opened_links, unread_links, untold_links
 from icestake.field.zones.vanished import (
     GRACE_ROUNDS,
     find_vanished,
@@ -623,7 +623,19 @@ class Moment:
         ]
         bars = [bar._replace(shows_a_gap=bool(np.isinf(self._missed_s[bar.links]).all())) for bar in bars]
         bars = [self._less_enclosed(bar) if is_forsaken[bar.links].all() else bar for bar in bars]
-        return [bar for bar in bars if not bar.area.is_empty] + self._silenced(cut_s)
+        return [bar for bar in bars if not bar.area.is_empty] + self._silenced(cut_s) + self._awaited()
+
+    def _awaited(self) -> list[Bar]:
+        """What news that is on its way to an office may tear: alarms come before readings, and bits before both."""
+        if not (survey := self.survey).news:
+            return []
+        unread = unread_links(self._unanswered, survey.ranging.links, self.stakes.names, self.t_s)
+        untold = untold_links(survey.news, min(self.t_s, survey.present_s), self._planned_links, self.written_off)
+        return [
+            Bar(each.area, each.since_s, shows_a_gap=suspects is unread)
+            for suspects in (unread, untold)
+            for each in link_bars(*suspects, self._trail, shapely.Polygon())
+        ]
 
     def _less_enclosed(self, bar: Bar) -> Bar:
         links = self.survey.ranging.links
@@ -689,9 +701,6 @@ class Moment:
             xy = self.places[np.union1d(links.a[seamed], links.b[seamed])]
             lanes = pockets(shapely.union_all([listed, _united(bars)]), xy, survey.range_m)
             bars += [bar._replace(shows_a_gap=False) for bar in bars_over(lanes, links, self.places)]
-        if survey.news:
-            unread = unread_links(self._unanswered, links, self.stakes.names, t_s)
-            bars += [Bar(each.area, each.since_s) for each in link_bars(*unread, self._trail, shapely.Polygon())]
         return bars + self._forgotten_bars + self._unchecked_bars
 
     @cached_property
@@ -706,12 +715,24 @@ class Moment:
 
     @cached_property
     def _unchecked_bars(self) -> list[Bar]:
-        """An office may not have had a reading of every link in its first days."""
+        """An office may lack young links' readings. It judges with all those that may be, and with the likely ones."""
         survey, t_s = self.survey, min(self.t_s, self.survey.latest_s)
-        if survey.news and t_s < LIVE_S:
-            return []
-        area = unchecked_ground(survey.links, self.places, survey.gps, t_s, survey.range_m, bool(survey.sheet.power))
+        graphs, xy = [live := live_links(survey.links, self.places, t_s, survey.range_m)], self.places
+        if survey.news and (is_young := (t_s - LIVE_S < survey.planted_s) & (survey.planted_s <= t_s)).any():
+            is_gone, pairs, xy = np.zeros(len(xy), bool), self._planned_links, self.last_places
+            is_gone[self.stakes.stake[self._reported]] = True
+            pairs = pairs[np.isin(pairs, np.flatnonzero(is_young)).any(axis=1) & ~is_gone[pairs].any(axis=1)]
+            unread = pairs[~np.isin(pairs, live).all(axis=1)]
+            graphs = [np.unique(np.vstack([live, each]), axis=0) for each in (pairs, unread)]
+        known = xy, survey.gps, survey.range_m, bool(survey.sheet.power)
+        area = shapely.union_all([unchecked_ground(each, *known) for each in graphs])
         return [Bar(each, -math.inf, shows_a_gap=False) for each in polygons_of(area)]
+
+    @cached_property
+    def _planned_links(self) -> np.ndarray:
+        """Between planted stakes, by the best that is known of their places."""
+        pairs = planned_links(self.last_places, self.survey.sheet)
+        return pairs[~np.isin(pairs, np.flatnonzero(self.survey.planted_s > self.t_s)).any(axis=1)]
 
     @property
     def _unheard_bars(self) -> list[Bar]:

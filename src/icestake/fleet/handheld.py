@@ -48,6 +48,7 @@ UNANSWERED_ROUNDS = 6
 LISTED_S = 2 * DAY_S  # an office needs so long to list a slow crevasse
 CAMP_S, CAMP_M = 7200.0, 100.0  # a handheld that moves so little in that time is draining stakes for nothing
 AREA_CHANGE = 0.25  # of the clear ground, that is worth another line
+_OLDER = "its ground.json is older than one that it has had, whose bars it keeps"
 _NO_FIX = "no GPS fix, so no hazard can be warned of"
 
 
@@ -138,6 +139,7 @@ class Console:
         self._handheld: Handheld | None = None
         self._said: dict[str, str] = {}  # by topic
         last = self._last_map()
+        self._blank = blank.after(last)
         self._bars, self._at = SavedBars(last, self._told.sheet), last.at
         self._sure_s = 0.0  # since it took up those bars
         self._stood = self._at, clock.timer_s()  # where it has been since when
@@ -225,8 +227,10 @@ class Console:
         """The office may have sent a newer file. If that cannot be read, the last one stands."""
         try:
             if (content := read_bytes(self._paths["ground"])) != self._loaded:
-                self._blank, self._loaded = _read_ground(self._paths["ground"], self._told.box), content
-            self._warn("ground", "")
+                read = _read_ground(self._paths["ground"], self._told.box)
+                self._blank, self._loaded = read.after(self._blank), content
+            is_older = any(each.seen and each.seen.t_s > self._blank.t_s for each in self._blank.hazards)
+            self._warn("ground", _OLDER * is_older, ": load the office's newest")
         except UserError as error:
             self._warn("ground", "the office's bars may be out of date", f": {error}")
 

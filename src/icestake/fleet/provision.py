@@ -27,7 +27,7 @@ from icestake.field.fitness import refuse_to_plant
 from icestake.field.gis.coordinates import to_degrees
 from icestake.field.gis.formats import Layer, write_layers, write_table
 from icestake.field.ground import Ground
-from icestake.field.handheld_map import blank_map
+from icestake.field.handheld_map import blank_map, planned_bars
 from icestake.field.plan.folder import NO_SPEED
 from icestake.field.plan.terrain import read_terrain
 from icestake.files import write_whole
@@ -185,7 +185,8 @@ class Fleet:
     def write_handheld(self, name: str, devices: Devices, subfolder: str = "", speed_kmh: float = 30.0) -> None:
         if not (ground := self.folder / GROUND_FILE).exists():
             blank = blank_map(self.scenario.survey or self.folder.name, self._ground())
-            blank.model_copy(update={"start": self.scenario.start}).save(ground)
+            bars = planned_bars(self.scenario.stakes.xy, self.scenario.stakes.gps, self.scenario.sheet)
+            blank.model_copy(update={"start": self.scenario.start, "hazards": [*bars, *blank.hazards]}).save(ground)
         (folder := self.folder / subfolder).mkdir(exist_ok=True)
         own: dict[str, Any] = {"id": name, "devices": {**devices, "data": "."}}
         own["map"] = {"ground": os.path.relpath(ground, folder), "file": "map.json", "page": "map.html"}

@@ -3,6 +3,7 @@
 CAUSES = {
     "": "its record does not say",
     "off": "it has stopped publishing, or has not begun",
+    "overdue": "the office lacks its newest word, though it may be running and usable",
     # It has no place, or does not publish the one that it has.
     "no_receivers": "it hears its neighbours, but no news from any GPS stake",
     "unchecked_receivers": "the GPS stakes around it have yet to check each other",

@@ -64,7 +64,9 @@ def read_polygons(path: Path, crs: str | None, box: Box) -> shapely.Geometry:
 def read_way(path: Path, crs: str | None, box: Box) -> shapely.MultiLineString:
     """All the lines of a file, or the corners in a table from `route`. One that is there twice counts once."""
     if path.suffix.lower() == ".csv":
-        lines = [np.column_stack(read_sheet(path, ("x", "y")).numbers(x=None, y=None))]
+        if any((sheet := read_sheet(path, ("x", "y"), exact=("id",))).cells["id"]):
+            raise UserError(f"{path} has a column `id`, so it lists stakes or places; give a file that `route` wrote")
+        lines = [np.column_stack(sheet.numbers(x=None, y=None))]
     else:
         with vector_files(path, every_member=True) as files:
             layers = [layer for file in files for layer in read_layers(file)]

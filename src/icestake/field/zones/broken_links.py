@@ -88,7 +88,7 @@ def torn_links(
 
 
 def are_bridged(pairs: np.ndarray, links: Histories, t_s: float, by_s: np.ndarray, since_s: np.ndarray) -> np.ndarray:
-    """For each pair of stakes, whether a short chain of links joins them that were read by then, and have held since."""
+    """For each pair of stakes, whether a few links join them that had been read by then, and have held since."""
     if not len(pairs) or not len(links.t_s):
         return np.zeros(len(pairs), bool)
     around = _Around(links, np.where(_has_just_grown(links, t_s), -np.inf, links.newest_s(t_s)))

@@ -13,6 +13,7 @@ from icestake.field.crevasses.detect import places_of
 from icestake.field.links.histories import Histories
 from icestake.field.links.stepped import Suspects, level_m
 from icestake.field.past import Past
+from icestake.office.news import News
 from icestake.record.alarms import Standing
 from icestake.stake.integrity.gaps.cracks import CLOSED_M
 from icestake.stake.ports import DAY_S
@@ -101,6 +102,15 @@ def unread_links(
     is_new = ~np.isin(ends @ (len(names), 1), links.a[is_read] * len(names) + links.b[is_read])
     since_s = np.array([each.t_s for each in alarms])[is_new]
     return Suspects(np.arange(len(since_s)), since_s, since_s), Histories.unread(*ends[is_new].T)
+
+
+def untold_links(news: News, t_s: float, pairs: np.ndarray, written_off: np.ndarray) -> tuple[Suspects, Histories]:
+    """Those whose steps an office awaits; and of these pairs, all that end in a stake whose news it cannot yet read."""
+    (stepped, stepped_s), untold_s = news.stepped(t_s), news.untold_s(t_s)
+    untold_s[written_off] = -np.inf
+    pairs, since_s = np.vstack([stepped, pairs]), np.append(stepped_s, untold_s[pairs].max(axis=1))
+    pairs, since_s = pairs[np.isfinite(since_s)], since_s[np.isfinite(since_s)]
+    return Suspects(np.arange(len(pairs)), since_s, since_s), Histories.unread(*pairs.T)
 
 
 def opened_links(
