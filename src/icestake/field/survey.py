@@ -52,7 +52,7 @@ from icestake.field.zones.riding import Rides
 from icestake.field.zones.silenced import silenced_bars
 from icestake.field.zones.stretched import around, still_stretched, stretched_ground, stretched_stakes
 from icestake.field.zones.trail import Stops, Trail
-from icestake.field.zones.unanswered import LinkAlarms, opened_links, unread_links, untold_links
+from icestake.field.zones.unanswered import LinkAlarms, awaited_bars, opened_links, unread_links
 from icestake.field.zones.vanished import (
     GRACE_ROUNDS,
     find_vanished,
@@ -630,12 +630,9 @@ class Moment:
         if not (survey := self.survey).news:
             return []
         unread = unread_links(self._unanswered, survey.ranging.links, self.stakes.names, self.t_s)
-        untold = untold_links(survey.news, min(self.t_s, survey.present_s), self._planned_links, self.written_off)
-        return [
-            Bar(each.area, each.since_s, shows_a_gap=suspects is unread)
-            for suspects in (unread, untold)
-            for each in link_bars(*suspects, self._trail, shapely.Polygon())
-        ]
+        bars, untold_s = awaited_bars(*unread, self._trail, True), survey.news.untold_s(min(self.t_s, survey.present_s))
+        untold_s[self.written_off] = -np.inf
+        return bars + awaited_bars(self._planned_links, untold_s[self._planned_links].max(axis=1), self._trail, False)
 
     def _less_enclosed(self, bar: Bar) -> Bar:
         links = self.survey.ranging.links
@@ -701,6 +698,8 @@ class Moment:
             xy = self.places[np.union1d(links.a[seamed], links.b[seamed])]
             lanes = pockets(shapely.union_all([listed, _united(bars)]), xy, survey.range_m)
             bars += [bar._replace(shows_a_gap=False) for bar in bars_over(lanes, links, self.places)]
+        if survey.news:
+            bars += awaited_bars(*survey.news.stepped(min(t_s, survey.present_s)), self._trail, False)
         return bars + self._forgotten_bars + self._unchecked_bars
 
     @cached_property

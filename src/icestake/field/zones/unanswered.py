@@ -8,12 +8,14 @@ from itertools import groupby
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+import shapely
 
 from icestake.field.crevasses.detect import places_of
 from icestake.field.links.histories import Histories
 from icestake.field.links.stepped import Suspects, level_m
 from icestake.field.past import Past
-from icestake.office.news import News
+from icestake.field.zones.bars import Bar, link_bars
+from icestake.field.zones.trail import Trail
 from icestake.record.alarms import Standing
 from icestake.stake.integrity.gaps.cracks import CLOSED_M
 from icestake.stake.ports import DAY_S
@@ -95,22 +97,20 @@ def raised_s(alarms: Sequence[Standing], links: Histories, names: Sequence[str])
 
 def unread_links(
     alarms: Sequence[Standing], links: Histories, names: Sequence[str], t_s: float
-) -> tuple[Suspects, Histories]:
-    """The links under these alarms that have no readings by then. An alarm reaches an office ahead of them."""
+) -> tuple[np.ndarray, np.ndarray]:
+    """The ends and times of these alarms whose links have no readings by then. Those reach an office later."""
     place, is_read = {name: row for row, name in enumerate(names)}, links.counts_until(t_s) > 0
     ends = np.sort(np.array([(place[each.stake], place[each.about]) for each in alarms], int).reshape(-1, 2))
     is_new = ~np.isin(ends @ (len(names), 1), links.a[is_read] * len(names) + links.b[is_read])
-    since_s = np.array([each.t_s for each in alarms])[is_new]
-    return Suspects(np.arange(len(since_s)), since_s, since_s), Histories.unread(*ends[is_new].T)
+    return ends[is_new], np.array([each.t_s for each in alarms])[is_new]
 
 
-def untold_links(news: News, t_s: float, pairs: np.ndarray, written_off: np.ndarray) -> tuple[Suspects, Histories]:
-    """Those whose steps an office awaits; and of these pairs, all that end in a stake whose news it cannot yet read."""
-    (stepped, stepped_s), untold_s = news.stepped(t_s), news.untold_s(t_s)
-    untold_s[written_off] = -np.inf
-    pairs, since_s = np.vstack([stepped, pairs]), np.append(stepped_s, untold_s[pairs].max(axis=1))
+def awaited_bars(pairs: np.ndarray, since_s: np.ndarray, trail: Trail, shows_a_gap: bool) -> list[Bar]:
+    """Of those of these pairs of stakes that have a time, since when an office has awaited their readings."""
     pairs, since_s = pairs[np.isfinite(since_s)], since_s[np.isfinite(since_s)]
-    return Suspects(np.arange(len(pairs)), since_s, since_s), Histories.unread(*pairs.T)
+    suspects = Suspects(np.arange(len(pairs)), since_s, since_s)
+    bars = link_bars(suspects, Histories.unread(*pairs.T), trail, shapely.Polygon()) if len(pairs) else []
+    return [Bar(each.area, each.since_s, shows_a_gap=shows_a_gap) for each in bars]
 
 
 def opened_links(
