@@ -13,7 +13,7 @@ from icestake.field.zones.inspections import record_inspection
 from icestake.stake.uplink.parcels import READINGS, RECORD
 from icestake.world.scenario import load_scenario
 from tests.office.desk import ESTIMATE
-from tests.office.surveys import SPACING_M, X, Y, gap, grid, losing, route
+from tests.office.surveys import SPACING_M, X, Y, gap, grid, icestake, losing, route
 
 HOUR_S = 3600
 GAP = shapely.LineString([(X + 3.5 * SPACING_M, Y - 99), (X + 3.5 * SPACING_M, Y + 999)])
@@ -46,6 +46,7 @@ def test_the_office_bars_a_gap_whose_district_was_wiped_before_it_sent_a_reading
 def test_only_the_district_is_closed_and_one_inspection_reopens_it_for_good(tmp_path):
     office = small(tmp_path, 5, wipe(1800, 4))
     assert (route(office.parent, 0.5, 2.5), route(office, 0.5, 2.5), route(office, 4.5, 5.5)) == (0, 1, 0)
+    assert "have all lost their disks" in icestake("map", office, "--out", tmp_path / "map.html").output
     area = shapely.box(X - 200, Y - 200, X + 500, Y + 300)
     record_inspection([office], 1500.0, 9 * HOUR_S, "before the wipe", area)
     assert route(office, 0.5, 2.5) == 1

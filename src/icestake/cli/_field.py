@@ -85,6 +85,11 @@ def describe(moment: "Moment", ground: "Ground | None" = None) -> None:
         click.echo(f"Vanished while others carried on, and a hazard until heard again: {_some(gone)}.")
     if late := moment.stakes.take(moment.overdue & counts).ids:
         click.echo(f"Their reports are overdue, so their ground is closed until those arrive: {_some(late)}.")
+    if ground and moment.forgotten:
+        click.echo(
+            "Some neighbours have all lost their disks, or were started late without --planted. Their ground is closed "
+            "until readings from before and since have come, or a crew has inspected it."
+        )
     if len(moment.unpublished):
         click.echo(f"{len(moment.unpublished):,} planted stakes have no estimate in these folders.")
     if ground and (seen := ground.of_kind("hazard")):

@@ -700,10 +700,10 @@ class Moment:
             bars += [bar._replace(shows_a_gap=False) for bar in bars_over(lanes, links, self.places)]
         if survey.news:
             bars += awaited_bars(*survey.news.stepped(min(t_s, survey.present_s)), self._trail, False)
-        return bars + self._forgotten_bars + self._unchecked_bars
+        return bars + self.forgotten + self._unchecked_bars
 
     @cached_property
-    def _forgotten_bars(self) -> list[Bar]:
+    def forgotten(self) -> list[Bar]:
         """A full record has the readings that wiped stakes have lost. An office may never have had them."""
         survey = self.survey
         if not survey.news or len((wipes := survey.news.wipes(self.t_s))[0]) < 2:

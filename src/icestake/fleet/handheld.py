@@ -61,7 +61,7 @@ class MapTable(Table):
     radius_m: float = Field(default=RADIUS_M, gt=0, le=MOST_RADIUS_M)  # that is booked while there is no route
     # Shows no ground at all without a recent file from the office, which finds a slow crevasse from 0.2 m and not 0.5.
     # It is off so that an office that fails strands no team. Turn it on where people go on foot.
-    # See journal/handhelds/the-office-reopens-rough-ice.md.
+    # See journal/handhelds/what-a-handheld-owes-the-office.md.
     needs_office: bool = False
 
 
