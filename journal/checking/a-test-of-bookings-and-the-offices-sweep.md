@@ -14,8 +14,8 @@ No handheld or office showed a gap as clear for longer than the documents allow,
 | 3 | **A standing handheld delayed standings** in the sim too: up to 138 minutes, against 52 without it. The office showed 0.72 of the way, against all of it. | Fixed in bc0c2d76, by its author's run of the same survey. That fix did not cover find 2. |
 | 4 | **The office reopened a gap.** Sixteen stakes on batteries were paused for 30 minutes, and a gap of 2.5 m opened among them. They had readings across it from minute 32, and an alarm at 38. The office had closed it by minute 25, but showed 108 m of it as clear in minutes 40 to 48. The central map showed none then. A handheld did the like for one row, three minutes after a silence ended. | Fixed for the office in 6c56f7a3: the same survey then showed none from minute 28 to 54. In that run the central map showed up to 105 m in minutes 34 to 36, and `honest` broke. The authors found that 750ae30b breaks it too, since the stakes slip together with their receivers. The find was within the lease. It showed in two of three runs with that gap and a pause or silence, and in none of five with a gap of 8 m. |
 | 5 | A successor that lost its disk, when every machine in its own hosts file was gone, ignored the hosts that still called it. It waited to the end, and exited with 0. | Fixed in 9e86bb57. In the same history every ousted machine then exited with 2. |
-| 6 | An office's `status` says of a stake whose standing has not come that "it has heard nothing lately", though the stake is usable and it is the office that has heard nothing. | Open. |
-| 7 | `handheld --route stakes.csv` takes the table of stakes for a way of 3.4 km. | Open. |
+| 6 | An office's `status` says of a stake whose standing has not come that "it has heard nothing lately", though the stake is usable and it is the office that has heard nothing. | Fixed. Such a stake's cause is `overdue`. |
+| 7 | `handheld --route stakes.csv` takes the table of stakes for a way of 3.4 km. | Fixed. A table with a column `id` is refused as a route. |
 
 Four `handheld` commands at one place also showed little, and one showed nothing, where a lone one later showed 0.03 km². The authors had found that overlap themselves.
 

@@ -52,6 +52,6 @@ A fleet whose crew forgets the word needs that file from the first day, and an i
 **The office can be as blind.** If it never got a reading from before the wipe, it cannot see the gap either. I had let its file reopen that ground, and called that the limit of a gap before a link's first range. A second reader (a model) disagreed, since the stakes know that they have forgotten.
 The file now says when each stake's links were first read, and reopens wiped ground only if that was before the wipe, or a crew has inspected it since. A handheld knows only the latest wipe on its map, so an earlier one near by can pass by that.
 
-**Left.** The office's own map still shows such a gap as clear. Stakes could tell it that they are blind, and it could bar their links until an inspection.
+The office's own map still showed such a gap as clear, until [standings named their wipes](../office/a-wiped-districts-gap-was-clear.md).
 
 **Tests:** `test_a_new_handheld_shows_no_gap_whose_district_was_wiped`, `test_a_gap_that_opens_while_its_banks_have_lost_their_disks_is_not_shown_as_clear`, and `tests/stake/integrity/test_amnesia.py`.

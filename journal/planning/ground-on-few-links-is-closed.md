@@ -2,7 +2,7 @@
 
 Entry: R16, R20
 
-The field tools now close both kinds of ground. A handheld does so only with the office's bars, and R16's regions are argued.
+The field tools now close both kinds of ground. R16's regions are argued. Handhelds and young offices [came later](necks-before-any-reading.md).
 
 **Problem.** A route only warned when it entered a district that [hangs on few links](weak-joints-are-refused.md), where one obstacle can move every stake unseen (R16).
 And a stake on a battery ranges one link in 12 rounds, so a gap that two or three links cross could wait 30 rounds for its first try (R20).
