@@ -39,7 +39,7 @@ I first marked measured readings too. In the property test with sections of 40 b
 
 I listed the readings that seed 3 still loses. All are of one corner of the survey, where the faults took nearly every stake. In ten of the eleven, neither end had more than one neighbour left, and in three none had any. Some wipe beats any number of copies.
 
-On the radio of `frostmark-field`, with 200 stakes and one seed, the ledger's bytes a stake and round fell from 25.4 to 19.5 in the first 20 rounds, and from 24.1 to 18.3 in rounds 180 to 200, when routine readings fall due.
-In the latter, frames fell from 0.67 to 0.54, and all bytes from 79 to 62. The open share was 0.897 and 0.902. I had expected the ledger's bytes to halve.
+On the radio of `frostmark-field`, with 200 stakes and one seed, the ledger's bytes a stake and round fell from 25.4 to 19.5 in the first 20 rounds, and from 20.8 to 18.8 in rounds 100 to 140, when second and third results fall due.
+The open share was 0.897 and 0.902. I had expected the ledger's bytes to halve.
 
 **Tests.** In `tests/stake/ledger/test_overhearing.py`: `test_a_reading_is_acknowledged_only_with_a_frame_that_takes_it_beyond_its_askers_neighbours`, and the three after it.
