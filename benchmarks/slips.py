@@ -26,13 +26,13 @@ class Ground(NamedTuple):
     is_on_battery: bool = False
     is_paused: bool = False  # both banks, for 30 rounds from just before the slip
     slips_at: int = 61
-    rounds: int = 150
+    rounds: int = 220
 
 
 GROUNDS = {
     "mains": Ground(6, 4, 6),
     "battery": Ground(6, 4, 6, True),
-    "pause": Ground(6, 4, 6, True, True, rounds=180),
+    "pause": Ground(6, 4, 6, True, True, rounds=250),
     "strip": Ground(13, 4, 8, True, False, 150, 260),
     "paused-strip": Ground(13, 4, 8, True, True, 150, 300),
     "wide": Ground(24, 8, 10, False, False, 120, 240),

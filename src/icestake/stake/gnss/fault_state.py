@@ -5,16 +5,18 @@ it can make it better, so neither their silence nor a restart acquits a receiver
 """
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
 from icestake.stake.gnss.beacons import Beacons
 from icestake.stake.gnss.charge import Charge
-from icestake.stake.gnss.fix_gate import CONFIRMED, WILD, FixGate
+from icestake.stake.gnss.fix_gate import CONFIRMED, GATE, WILD, FixGate
 from icestake.stake.gnss.mark_check import MarkCheck
 from icestake.stake.gnss.raim import FEW, SMALL_SURVEY_M
 from icestake.stake.gnss.receiver import Receiver, slow_m2
+from icestake.stake.gnss.steps import Slipped
 from icestake.stake.gnss.verdict import NEWS_M, Verdict
 from icestake.stake.gnss.witnesses import CLEARED, WITNESSES, Fellows, Witnesses
 from icestake.stake.model import Model
@@ -31,6 +33,7 @@ FREE_M = 0.025  # where ice may move further in a round, the mesh leans on the f
 RELAX_ROUNDS = 5.0  # for each hop between anchors: a mesh hid a 7 m error until round 46, over 6 hops
 RELAX_HOPS = 6.0  # over fewer, diffusion is the quicker, and its time goes as their square
 PASSING_M = 4.0  # the largest error that a fresh mark lets pass: see `mark_check.OUTRUN_M`
+MIXED = 3.0  # times a slip: the offset that baselines may show while they join links from before and after it
 SUSPECT_LINKS = 10.0  # a likely error of so many times a link's convicts no receiver, but keeps an alarm standing
 
 
@@ -98,6 +101,8 @@ class FaultState:
         self._shown_m = 0.0  # among few receivers, the error that their misfit makes credible
         self._scatter_m = 0.0  # see `raim.scatter_m2`
         self._jump = 0j  # by which it was seen to go wrong, while it is out for that. This settles a dispute
+        self._slipped_m = 0.0  # the longest slip near by, while regions hold it
+        self._allowed_s = -math.inf  # see `excuse`. Each slip loosens the track once
         self._followed: Receiver | None = None  # the track of the last wake
         self._witnesses = 0  # behind the verdict: up to those that it takes, or all in a dispute
         self._heard = 0  # other receivers with baselines: the most that there have been, while there is a charge
@@ -156,6 +161,19 @@ class FaultState:
             self.is_witnessed |= self._awaits_retrial and self.verdict.checked  # as when it is back on its former track
             self.verdict, self.charge, self._screen.former = Verdict(self.is_witnessed), None, None
             self._recalled, self._awaits_retrial, self._witnesses, self._jump = None, False, 0, 0j
+
+    def excuse(self, slips: Sequence[Slipped]) -> None:
+        """Takes, in each wake, the slips that links near by have shown. No witness could tell so short a jump."""
+        receiver, self._slipped_m = self._screen.current, max([0.0, *(each.length_m for each in slips)])
+        for length_m, first_s, last_s in slips:
+            if receiver and last_s > self._allowed_s:
+                self._allowed_s = last_s
+                receiver.allow_slip(length_m)
+            former = self._screen.former
+            if receiver and former and min(former.fixes, receiver.fixes) >= CONFIRMED:
+                jump_m = abs(receiver.track(former.fixed_s).position - former.track(former.fixed_s).position)
+                if first_s < former.fixed_s < last_s and jump_m < length_m + GATE * self._model.sheet.gps.sigma_m:
+                    self._screen.former, self._jump = None, 0j
 
     def review_charge(self) -> None:
         verdict, self.charge = self.verdict, None
@@ -219,6 +237,8 @@ class FaultState:
             test.may_be_tied = others.tied_m(receiver, everyone, self.verdict.disputed, is_lone) > 0
         if test.offset_m > self._most_offset_m(receiver, others.now_s):  # so a baseline is wrong, and no receiver
             test.offset_m, test.may_be_tied = 0.0, False
+        if test.offset_m < MIXED * self._slipped_m and not self.verdict.disputed:  # baselines have yet to follow that
+            test.offset_m = 0.0
         if test.may_be_tied and self.verdict.disputed and not test.offset_m:
             test.offset_m = self.verdict.doubt_m / math.sqrt(TIED)
         if test.offset_m:

@@ -60,6 +60,7 @@ class Receiver:
         self._pp = self._pv = self._vv = self._pe = self._ve = self._ee = 0.0
         self.fixes = 0
         self.unstated_m2 = 0.0  # a lasting error that the data sheet lacks, and that no averaging removes
+        self._slipped_m2 = 0.0  # since the newest fix, beyond the speed bound
         self.is_resumed = False  # its fixes continue the track of an earlier life
         self.is_proven = False  # it began on the stake's mark, in this life or an earlier one. See `mark_check`
         self._first: list[Fix] = []  # all of this life's, while an earlier life's track may still turn up
@@ -76,6 +77,10 @@ class Receiver:
             self._pp += (SPEED_PRIOR * bound_m_per_s * self._unnoticed_s) ** 2
             self._vv += (SPEED_PRIOR * bound_m_per_s) ** 2
         self._set_bound(bound_m_per_s)
+
+    def allow_slip(self, slipped_m: float) -> None:
+        """The stake may have slipped so far. So the next fix counts for more than all the earlier ones."""
+        self._slipped_m2 = max(self._slipped_m2, 0.5 * slipped_m**2)
 
     def take(self, fix: Fix, doubt_m2: float = 0.0) -> None:
         position, variance = complex(fix.x, fix.y), self._fix_variance + doubt_m2
@@ -98,7 +103,7 @@ class Receiver:
         dt = max(fix.t_s - self.fixed_s, 0.0)
         kept, ee = self._fade(dt)
         miss_m = abs(complex(fix.x, fix.y) - self._position - kept * self._slow)
-        variance = self._pp + 2.0 * kept * self._pe + ee + self._fix_variance + doubt_m2
+        variance = self._pp + 2.0 * kept * self._pe + ee + self._fix_variance + doubt_m2 + self._slipped_m2
         return (miss_m - self._bound_m_per_s * (dt + self._unnoticed_s)) / math.sqrt(variance)
 
     def resume(self, track: Track, gate: float) -> None:
@@ -135,6 +140,7 @@ class Receiver:
     def _update(self, t_s: float, position: complex, variance: float) -> None:
         dt = t_s - self.fixed_s
         pp, pv, vv = self._predict(dt)
+        pp, self._slipped_m2 = pp + self._slipped_m2, 0.0
         kept, ee = self._fade(dt)
         pe, ve = kept * (self._pe + dt * self._ve), kept * self._ve
         innovation = position - self._position - self._velocity * dt - kept * self._slow

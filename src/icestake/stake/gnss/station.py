@@ -14,6 +14,7 @@ from icestake.stake.gnss.first_map import FirstMap
 from icestake.stake.gnss.fix_gate import CONFIRMED, FixGate
 from icestake.stake.gnss.mark_check import OUTRUN_M, MarkCheck
 from icestake.stake.gnss.receiver import Receiver, Track
+from icestake.stake.gnss.steps import Slipped
 from icestake.stake.gnss.verdict import SOUND, Verdict
 from icestake.stake.gnss.witnesses import WITNESSES, Fellows, Witnesses
 from icestake.stake.model import Model
@@ -147,6 +148,10 @@ class Station:
     def note_links(self, links_m2: float) -> None:
         """See `Witnesses.by_mesh_m2`."""
         self._state.links_m2 = links_m2
+
+    def note_slips(self, slips: Sequence[Slipped]) -> None:
+        """See `FaultState.excuse`."""
+        self._state.excuse(slips)
 
     def inherit(self, charge: Charge | None, frozen_at: complex | None) -> None:
         """Takes what an earlier life held against the receiver. Call it before the first fix."""

@@ -2,6 +2,7 @@
 
 import math
 from collections import deque
+from typing import NamedTuple
 
 from icestake.stake.gnss.receiver import slow_m2
 from icestake.stake.model import Model
@@ -10,6 +11,14 @@ from icestake.stake.ports import Fix
 BEFORE, AFTER = 6, 3  # fixes that are averaged on each side of a step, at most
 FEWEST_BEFORE = 3
 DEVIATIONS = 4.2  # beyond any move of the ice. A sound receiver passes that about once in 3,000 fixes
+
+
+class Slipped(NamedTuple):
+    """A slip that links have shown, and two times between which a track may break for it."""
+
+    length_m: float
+    first_s: float
+    last_s: float
 
 
 class Steps:

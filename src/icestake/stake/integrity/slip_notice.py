@@ -2,7 +2,8 @@
 
 Inside the block no link changes, and the tracks and the mesh take an hour or more to follow. Only its rim and its
 receivers can tell, and neither can tell how far it reaches. So every stake within some hops holds the slip in its
-region for a while. The word changes no belief and raises no alarm. See journal/faults/a-slip-too-small-to-be-a-move.md.
+region for a while, and a receiver is not blamed for a jump that links bear out. The word raises no alarm.
+See journal/faults/a-slip-too-small-to-be-a-move.md.
 """
 
 import math
@@ -10,6 +11,7 @@ from itertools import combinations
 from typing import NamedTuple
 
 from icestake.stake.flood.flood import Flood, Topic
+from icestake.stake.gnss.steps import Slipped
 from icestake.stake.model import Model
 from icestake.stake.radio import wire
 from icestake.stake.radio.outbox import Outbox
@@ -19,6 +21,7 @@ LINK_HOPS, FIX_HOPS = 7, 12  # a receiver's word must meet another's, since one 
 NEAR_HOPS = 2  # a stake adds nothing to a finding that was made so near
 ALIKE = 0.8  # of their mean: two receivers' steps that differ by less are one slip
 HELD_ROUNDS, FADED_ROUNDS = 30, 120  # a region holds all of the slip for so long, and then ever less
+UNSEEN_ROUNDS = 60  # for which a rim may have been out of contact, or an old track may take the new fixes
 OBLIQUE = 1.2  # times what was measured: few links lie along a slip, and a district's own error may
 PASSED_ON = 4  # of the receivers' findings, the nearest
 RIM = 0  # the author of every finding by links, so that a whole rim's word costs little more than one stake's
@@ -63,6 +66,11 @@ class SlipNotice:
                 slips.append((length_m, max(one.version, other.version)))
         left = ((m, (made + FADED_ROUNDS - self._round(now_s)) / (FADED_ROUNDS - HELD_ROUNDS)) for m, made in slips)
         return OBLIQUE * max([0.0, *(length_m * min(share, 1.0) for length_m, share in left)])
+
+    def by_links(self) -> list[Slipped]:
+        found = [(abs(each.step), each.version * self._round_s) for each in self.flood if each.author == RIM]
+        apart_s = UNSEEN_ROUNDS * self._round_s
+        return [Slipped(length_m, t_s - apart_s, t_s + apart_s) for length_m, t_s in found]
 
     def tell_of_links(self, step_m: float, now_s: float) -> None:
         """Takes how far some of the stake's links have stepped together, or 0."""

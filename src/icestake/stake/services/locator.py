@@ -87,6 +87,7 @@ class Locator:
         self._kept_dispute.update(now_s)
 
     def take_fixes(self, fixes: Sequence[Fix], now_s: float) -> None:
+        self._anchors.station.note_slips(self.slips.by_links())
         self._anchors.take_fixes(fixes, now_s)
         self.slips.tell_of_fixes(self._anchors.station.steps.pop(), now_s)
         self._alarms.set(self._address, "gps", self._receiver_alarm.update())
