@@ -51,6 +51,14 @@ def test_a_receivers_step_counts_only_with_a_like_one_of_another(model, other, i
     assert ((held_m(row) > 2.4) == is_held).all()
 
 
+@pytest.mark.parametrize(("late_rounds", "lived_rounds", "is_held"), [(5, 99, False), (20, 99, True), (20, 3, False)])
+def test_a_lone_step_counts_if_an_outage_held_it_up_and_no_restart(model, late_rounds, lived_rounds, is_held):
+    row = row_of(3, model)
+    row[0].tell_of_fixes(2.4 + 0j, NOW_S - 60 * late_rounds)
+    row[1].flood._outbox.round = lived_rounds
+    assert ((held_m(row) > 2.4) == is_held).all()
+
+
 def test_sound_fixes_seldom_step_and_a_slip_shows_once_within_three(model):
     steps, found = Steps(model), []
     noise = np.random.default_rng(1).normal(0, model.sheet.gps.sigma_m, (2010, 2))

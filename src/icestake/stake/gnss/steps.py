@@ -10,7 +10,7 @@ from icestake.stake.ports import Fix
 
 BEFORE, AFTER = 6, 3  # fixes that are averaged on each side of a step, at most
 FEWEST_BEFORE = 3
-DEVIATIONS = 4.2  # beyond any move of the ice. A sound receiver passes that about once in 3,000 fixes
+DEVIATIONS = 4.5  # beyond any move of the ice. A sound receiver passes that under once in 10,000 fixes
 
 
 class Slipped(NamedTuple):

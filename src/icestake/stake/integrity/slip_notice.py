@@ -25,6 +25,7 @@ UNSEEN_ROUNDS = 60  # for which a rim may have been out of contact, or an old tr
 OBLIQUE = 1.2  # times what was measured: few links lie along a slip, and a district's own error may
 PASSED_ON = 4  # of the receivers' findings, the nearest
 RIM = 0  # the author of every finding by links, so that a whole rim's word costs little more than one stake's
+OUTAGE, LATE_ROUNDS = 1, 15  # likewise, of those that second a finding which has come so late
 TOPIC = Topic(wire.SLIP, FADED_ROUNDS, sendings=2, most_held=32, is_urgent=True)
 RECORD = wire.Fields(18, 16, 4, 5, 5)  # the author, its round, the hops that are left, and the step in x and y
 _UNIT_M, _STILL = 0.4, 16 + 16j
@@ -50,7 +51,7 @@ class Finding(NamedTuple):
 
 class SlipNotice:
     def __init__(self, address: int, outbox: Outbox, model: Model) -> None:
-        self._author, self._round_s = 1 + address % (2**18 - 1), model.round_s
+        self._author, self._outbox, self._round_s = 2 + address % (2**18 - 2), outbox, model.round_s
         self._ahead_rounds = 2 + math.ceil(2 * model.sheet.radio.clock_error_s / model.round_s)  # that a stamp may be
         self.flood: Flood[Finding] = Flood(TOPIC, outbox, self._is_passed_on)
 
@@ -91,12 +92,18 @@ class SlipNotice:
         self.flood.take(Finding(author, self._round(now_s), hops, code), is_own=True)
 
     def hear(self, body: bytes, now_s: float) -> bool:
-        """Returns whether it is news."""
+        """Returns whether it is news.
+
+        A receiver's step that comes late was found behind an outage, where no rim could tell. So that seconds it.
+        """
         latest, is_news = self._round(now_s) + self._ahead_rounds, False
         for author, stamp, hops, x, y in map(RECORD.unpack, RECORD.records(body)):
             made = latest - ((latest - stamp) & 0xFFFF)
             finding = Finding(author, made, min(hops, FIX_HOPS) - 1, complex(x, y))
-            is_news |= self.flood.take(finding, self._round(now_s) - made)
+            is_new, age = self.flood.get(finding.key) is None, self._round(now_s) - made
+            is_news |= self.flood.take(finding, age)
+            if is_new and author > OUTAGE and LATE_ROUNDS < age < self._outbox.round and not self.held_m(now_s):
+                self.flood.take(finding._replace(author=OUTAGE, hops=finding.hops + NEAR_HOPS), age)
         return is_news
 
     def _round(self, now_s: float) -> int:
