@@ -18,7 +18,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from icestake.stake.ledger import records as wire
-from icestake.stake.ledger.capacity import BULK_ROUNDS, MOST_TRIES, Means
+from icestake.stake.ledger.capacity import BULK_ROUNDS, MOST_TRIES, REFILL_ROUNDS, Means
 from icestake.stake.ledger.disk import Changes, Disk, DiskError, Entry, log_order
 from icestake.stake.ledger.packing import rough_bytes
 from icestake.stake.ledger.replicas import MISSING_ROUNDS
@@ -29,6 +29,7 @@ RELAYS, RELAYS_AGAIN = 255, 4  # by stakes to which they are new: from the end, 
 SAYINGS, RETELLINGS = 3, 2
 MOST_QUIET = 8192  # copies: what twelve neighbours with full logs offer on the default radio; 0.4 MB of the disk
 BYTES_SHARE, CREDIT_ROUNDS = 2 / 3, 5  # of a stake's, at most; one that slept may catch up on so many rounds
+ONWARD_SHARE = 0.12  # the same for those that are `_is_onward`. See journal/radio/why-a-survey-never-rested.md
 YIELD_ROUNDS = 10  # to the refills and beliefs that follow a restart
 MOST_LIMITS = 4  # a stake takes spares up to so many times its limit, over the root of the hops that they have come
 FAR_HOPS = 9  # any further count as so many
@@ -73,7 +74,8 @@ class Spares:
     """
 
     def __init__(self, own_address: int, disk: Disk, senders: Senders, means: Means, round_s: float) -> None:
-        self.due_s = math.inf  # from then on there is something to say
+        self._due_s, self._onward_s = math.inf, -math.inf  # from when it may say any; and any that are `_is_onward`
+        self._hurried_s = -math.inf  # until then those go like any others, since a neighbour has restarted
         self._own, self._disk, self._senders, self._means, self._round_s = own_address, disk, senders, means, round_s
         self._held, self._quiet = _Held(), _Held()
         self._held_bytes = 0.0  # of all but the quiet
@@ -84,6 +86,12 @@ class Spares:
         self._collected: set[Reading] = set()  # the newest that the last crew took, which may still be on the air
         self._last_heard: Sequence[wire.Spare] = ()  # held so that `wire` need not unpack them for the next hearer
         self._note(disk.log(own_address), is_held=True)
+
+    @property
+    def due_s(self) -> float:
+        """From then on there is something to say."""
+        first = next(iter(self._unsaid.values()), None)
+        return max(self._due_s, self._onward_s) if first and self._is_onward(first) else self._due_s
 
     @property
     def entries(self) -> list[Entry]:
@@ -109,7 +117,7 @@ class Spares:
         readings = (entry.reading for entry in self.entries if not entry.reading.key)
         newest = {_ends(each): each for each in readings if not ends.isdisjoint(each[:2]) and self._own not in each[:2]}
         self._add(newest.values(), 0, self._means.tries, now_s, is_local=True)
-        self.due_s = min(self.due_s, now_s) if newest else self.due_s
+        self._due_s = min(self._due_s, now_s) if newest else self._due_s
 
     def is_untold(self, reading: Reading) -> bool:
         """Whether its first retelling is yet to come."""
@@ -152,7 +160,8 @@ class Spares:
     def say_again(self, now_s: float) -> None:
         """A neighbour may have lost its spares, and those that still have them may be next."""
         held = (entry.reading for entry in self.entries if not entry.unconfirmed) if self._held.hashes else ()
-        self._said = _Held()
+        self._said, self._onward_s = _Held(), -math.inf
+        self._hurried_s = now_s + (YIELD_ROUNDS + REFILL_ROUNDS) * self._round_s
         self._plan(held, RELAYS_AGAIN, SAYINGS, now_s + YIELD_ROUNDS * self._round_s)
 
     def drop(self, entries: list[Entry]) -> None:
@@ -178,8 +187,10 @@ class Spares:
         return max(len(wire.pack_spare(0, [next(iter(unsaid.times))], 255)[0]) + 1, WORTHWHILE_ROOM)
 
     def compose(self, now_s: float, room: int) -> bytes:
-        section = b""
+        section, has_onward = b"", False
         for topic, unsaid in list(self._unsaid.items()):
+            if self._is_onward(unsaid) and now_s < self._onward_s:
+                break
             most = max(unsaid.times.values())
             readings = [reading for reading, times in unsaid.times.items() if times == most]
             record, count = wire.pack_spare(unsaid.relays, readings, room - len(section), is_local=topic[1])
@@ -187,13 +198,19 @@ class Spares:
                 self._count(topic, readings[:1], MOST_TRIES)  # no frame of this radio holds it
             if not count:
                 break
-            section += record
+            section, has_onward = section + record, self._is_onward(unsaid)
             self._count(topic, readings[:count])
         self._sort()
+        paid_s = (len(section) + self._means.frame_bytes) / self._means.round_bytes * self._round_s
+        if has_onward and now_s >= self._hurried_s:
+            self._onward_s = now_s + paid_s / ONWARD_SHARE
         if self._unsaid:
-            rounds = (len(section) + self._means.frame_bytes) / (BYTES_SHARE * self._means.round_bytes)
-            self.due_s = max(self.due_s, now_s - CREDIT_ROUNDS * self._round_s) + rounds * self._round_s
+            self._due_s = max(self._due_s, now_s - CREDIT_ROUNDS * self._round_s) + paid_s / BYTES_SHARE
         return section
+
+    def _is_onward(self, unsaid: _Unsaid) -> bool:
+        """Whether it only takes them further, on shared air. The end that is left has told its neighbours by then."""
+        return self._means.shared_bps > 0 and RELAYS_AGAIN < unsaid.relays < RELAYS
 
     def _hops(self, ends: _Ends, relays: int) -> int:
         """How far they have come. Those that are said again do not tell."""
@@ -248,11 +265,12 @@ class Spares:
 
     def _add(self, readings: Iterable[Reading], relays: int, times: int, from_s: float, is_local: bool) -> None:
         if ordered := sorted(readings, key=log_order, reverse=True):
+            is_idle = all(map(self._is_onward, self._unsaid.values()))
             for reading in ordered:
                 unsaid = self._unsaid.setdefault((_ends(reading), is_local), _Unsaid(relays, {}))
                 unsaid.relays, unsaid.times[reading] = max(unsaid.relays, relays), times
             self._sort()
-            self.due_s = from_s if self.due_s == math.inf else self.due_s
+            self._due_s = from_s if is_idle else self._due_s
 
     def _count(self, topic: _Topic, said: Iterable[Reading], times: int = 1) -> None:
         if (unsaid := self._unsaid.get(topic)) is None:
@@ -264,15 +282,15 @@ class Spares:
                     del unsaid.times[reading]
         if not unsaid.times:
             del self._unsaid[topic]
-            self.due_s = self.due_s if self._unsaid else math.inf
+            self._due_s = self._due_s if self._unsaid else math.inf
 
     def _sort(self) -> None:
         """The least said lead, and links in earshot. Beyond that each stake has its own order, to share the work."""
 
-        def turn(item: tuple[_Topic, _Unsaid]) -> tuple[int, bool, int]:
+        def turn(item: tuple[_Topic, _Unsaid]) -> tuple[bool, int, bool, int]:
             (ends, _), unsaid = item
             lot = zlib.crc32((self._own + sum(ends)).to_bytes(ADDRESS_BYTES + 1))
-            return -max(unsaid.times.values()), not self._is_near(ends), lot
+            return self._is_onward(unsaid), -max(unsaid.times.values()), not self._is_near(ends), lot
 
         self._unsaid = dict(sorted(self._unsaid.items(), key=turn))
 
