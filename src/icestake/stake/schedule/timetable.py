@@ -1,7 +1,7 @@
 """At which instant of a round a stake wakes, which is when it ranges and sends, and what it says of that on air.
 
-On mains it wakes in its turn. On a battery it does so only while it is busy, and otherwise in the common window. There
-it also wakes at a neighbour's appointment, only to range it.
+On mains it wakes in its turn. On a battery it does so only while it is busy or the common window is overloaded, and
+otherwise in that window. There it also wakes at a neighbour's appointment, only to range it.
 """
 
 import math
@@ -89,7 +89,7 @@ class Timetable:
         self._ready_s: dict[int, float] = {}  # by address: until when each answers throughout
         self._answers_until_s = FIRST_ROUNDS * model.round_s  # and this one
         self._spans: dict[int, int] = {}  # by address: of the appointments that have any
-        self._collides = radio.collisions
+        self._collides, self._framing_bytes = radio.collisions, radio.frame_overhead_bytes + wire.FRAMING_BYTES + _SIZE
         self._tellings = 0  # that are left
         self._visits, self._visited_s = 0, 0.0  # wakes that are left in the window of another time, and its lead
         self._is_visit, self.planned_s, self._planned_rounds = False, math.inf, 0
@@ -144,6 +144,8 @@ class Timetable:
                 )
             if self._windows and not message.calm and (len(self._busy) < BUSY_COMPANY or message.sender in self._busy):
                 self._busy[message.sender] = self._round
+            if self._windows and self._collides:
+                self._windows.hear(len(message.body) + self._framing_bytes)
             tag = tag_of(message.sender)
             if part_of(tag) == part_of(self._tag) and (len(self._rivals) < MOST_RIVALS or tag in self._rivals):
                 self._rivals[tag] = self._round
@@ -162,7 +164,8 @@ class Timetable:
         if windows := self._windows:
             self._busy = {sender: heard for sender, heard in self._busy.items() if heard > self._round - OPEN_ROUNDS}
             fits_window = len(self._busy) < BUSY_COMPANY and self._round > ALONE_ROUNDS and not is_refilling
-            if is_busy := is_busy and not fits_window and not (windows.is_frugal or self.is_alone):
+            needs_round = (is_busy and not fits_window) or windows.is_overloaded
+            if is_busy := needs_round and not (windows.is_frugal or self.is_alone):
                 windows.keep_open(self._timer_s)
             if is_busy and not self._flags & ROAMS:
                 self._tellings = TELLINGS
@@ -203,6 +206,7 @@ class Timetable:
             self._appointment_s = math.inf
             return Sleep(self._first_wake_s(wake_s), rouse_s=rouse_s)
         windows.make_room(around.neighbours.known_links)
+        windows.review_load(around.neighbours)
         is_sought = around.neighbours.crowded or (self._collides and self._is_pressed)
         if is_sought and not self._is_listener and timer_s < self._answers_until_s:
             longer_s = min(timer_s + (PROMISED_ROUNDS + 2) * round_s, BUSY_ROUNDS * round_s)

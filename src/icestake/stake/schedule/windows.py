@@ -4,6 +4,7 @@ It listens in the common window, which opens every round by the mesh's time, so 
 round. Being ready to answer ranging costs 13 times as much, so each radio has one short appointment in a cycle, which
 follows from its address. Whoever wants a range wakes then. Where frames collide, a stake with many links makes it
 longer, so that its askers have room. A busy stake asks its neighbours to listen throughout.
+So does a calm one, while it hears more frames than the common window could carry.
 A stake pulses when its links are to be ranged soon, so it then keeps spare appointments in every round.
 """
 
@@ -11,6 +12,7 @@ import math
 
 from icestake.stake.model import Model
 from icestake.stake.ports import NOTICE_ROUNDS, PowerSheet, Window
+from icestake.stake.radio.neighbours import Neighbours
 from icestake.stake.radio.ticks import Ticks
 from icestake.stake.schedule.mesh_time import CYCLE_ROUNDS
 from icestake.stake.schedule.ration import SEASON_S
@@ -29,6 +31,9 @@ ALONE_ROUNDS = 30  # a stake that has heard nobody for three heartbeats stops li
 SWEEP_FRAMES = 4  # the least length of a window in which it listens for stakes that keep another time
 SPARE_SHARE = 0.08  # of the battery, over a season, for listening throughout
 SAVED_SHARE = 0.002  # of the battery: the most of that which can be saved up, ten hours' worth by default
+# journal/radio/why-a-survey-never-rested.md has the measurements behind these two.
+FULL_LOAD, EASED_LOAD = 0.3, 0.22  # of the common window's time: with more to carry it is overloaded, until it has less
+LOAD_ROUNDS = 10  # that load is averaged over about so many
 RESUMING = 0.2  # of those savings, before a stake that has used them up is generous again
 
 
@@ -40,7 +45,7 @@ class Windows:
     def __init__(self, model: Model, power: PowerSheet, own_address: int, guard_s: float) -> None:
         self._listen_mw, self._own, self._guard_s, self._round_s = power.listen_mw, own_address, guard_s, model.round_s
         self._frame_s, self.common_s = frame_s(model), common_window_s(model, guard_s)
-        byte_s = 8 / model.sheet.radio.bandwidth_bps
+        self._byte_s = byte_s = 8 / model.sheet.radio.bandwidth_bps
         self._exchange_s = model.sheet.ranging.exchange_bytes * byte_s
         span_s = min(SPAN_EXCHANGES * self._exchange_s, NOTICE_ROUNDS * model.round_s / MOST_SPANS)
         self.span_s, self.spans = span_s * model.sheet.radio.collisions, 0
@@ -51,6 +56,7 @@ class Windows:
         battery_mj = 3.6e6 * power.battery_wh
         self._most_mj, self._spare_mw = SAVED_SHARE * battery_mj, SPARE_SHARE * battery_mj / SEASON_S
         self._saved_mj, self._counted_s = self._most_mj, 0.0
+        self._load, self.is_overloaded = 0.0, False  # by the frames that were heard, had all been in the common window
         self.is_frugal = False  # its savings are spent, so it keeps to the windows, whoever asks
 
     def start_s(self, share: float) -> float:
@@ -77,9 +83,18 @@ class Windows:
 
     def count(self, timer_s: float) -> None:
         """Call it at each wake."""
+        self._load *= math.exp(-max(timer_s - self._counted_s, 0.0) / (LOAD_ROUNDS * self._round_s))
         gained_mj = (self._spare_mw - self.is_open * self._listen_mw) * (timer_s - self._counted_s)
         self._saved_mj, self._counted_s = min(max(self._saved_mj + gained_mj, 0.0), self._most_mj), timer_s
         self.is_frugal = self._saved_mj <= self.is_frugal * RESUMING * self._most_mj
+
+    def hear(self, size_bytes: int) -> None:
+        self._load += size_bytes * self._byte_s / (LOAD_ROUNDS * self.common_s)
+
+    def review_load(self, around: Neighbours) -> None:
+        """Lost frames count too. A crowd would always overload the window, and its batteries could not pay for more."""
+        most = (1 - around.rangeability.frame_loss) * (EASED_LOAD if self.is_overloaded else FULL_LOAD)
+        self.is_overloaded = self._load > most and not around.crowded
 
     def keep_open(self, from_s: float) -> None:
         self.open_until_s = max(self.open_until_s, from_s + OPEN_ROUNDS * self._round_s)
