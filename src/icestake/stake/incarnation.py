@@ -148,7 +148,9 @@ class Incarnation:
             load = self.ledger.load
             load.is_listener, load.is_backbone = neighbours.listens, neighbours.backbone.is_member
             is_hub = load.is_hub or (neighbours.crowded and not (neighbours.listens or load.hushed))
-            self._budget.hear((message.sender for message in messages), is_hub, load.refillers, rounds)
+            self._budget.hear(
+                (message.sender for message in messages), is_hub, load.refillers, rounds, neighbours.crowded
+            )
         if clock.owes_word:
             planner.rouse(Effort.ERRAND)
             self._outbox.is_missed = True

@@ -18,7 +18,7 @@ class Air:
     """Who shares the channel. Call `hear` once in every wake."""
 
     def __init__(self, own_address: int, bandwidth_bps: float) -> None:
-        self._is_hub = False
+        self._is_hub = self.is_crowded = False
         self._refillers = 0
         self._own, self._bytes_per_s = own_address, bandwidth_bps / 8
         self._heard: set[int] = set()
@@ -55,3 +55,9 @@ class Air:
         if self._lower < BACKBONE or self._is_hub or self._refillers:
             return loud
         return min(loud, (bytes_per_s - backbone * loud) / listeners)
+
+    def service_bytes_per_s(self, wanted_bytes_per_s: float, load: float) -> float:
+        """The same for a service's load. Only a crowd has listeners: elsewhere each stake must give its own words."""
+        if self.is_crowded:
+            return self.share_bytes_per_s(wanted_bytes_per_s, load)
+        return min(wanted_bytes_per_s, load * self._bytes_per_s / (len(self._heard) + 1))

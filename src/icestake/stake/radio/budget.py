@@ -33,10 +33,18 @@ class Budget(Bucket):
         if self.bytes_per_s * round_s < POOR_BYTES_PER_ROUND:
             self.supply = Supply.POOR
 
-    def hear(self, senders: Iterable[int], is_hub: bool = False, refillers: int = 0, rounds: int = 1) -> None:
+    def hear(
+        self,
+        senders: Iterable[int],
+        is_hub: bool = False,
+        refillers: int = 0,
+        rounds: int = 1,
+        is_crowded: bool = False,
+    ) -> None:
         """Takes the senders of so many rounds' frames. Where frames collide, a crowd slows the refill."""
         if self._air:
             self._air.hear(senders, is_hub, refillers, rounds)
+            self._air.is_crowded = is_crowded
 
     @property
     def available(self) -> int:
@@ -71,6 +79,6 @@ class Budget(Bucket):
         air_bytes = None
         if air := self._air:
             gain = passed_s * air.share_bytes_per_s(gain / passed_s)
-            air_bytes = lambda load: passed_s * air.share_bytes_per_s(gain / passed_s, load)  # noqa: E731
+            air_bytes = lambda load: passed_s * air.service_bytes_per_s(gain / passed_s, load)  # noqa: E731
         super()._pour(gain, passed_s, most)
         self._shares.earn(gain, air_bytes)

@@ -41,6 +41,7 @@ PAYERS = {  # nothing is spent at the other priorities, whose demands only hold 
     Priority.BULK: Service.UPLINK,
 }
 LENT = -0.25, 0.25, 0.0  # of the refill, while the stake `is_hauling`
+PASSED = -0.2, 0.0, 0.1  # in place of that, while it sweeps for a team that drives by
 YIELDED = 0.0, 0.11, 0.0  # and while it is booked, so that even alarms leave the map so much
 _NOBODY = len(Service)
 
@@ -59,9 +60,10 @@ class Shares:
     def earn(self, gain: float, air_bytes: Callable[[float], float] | None) -> None:
         """After a refill. `air_bytes` gives this stake's part of a load in that time, if frames collide."""
         self._sum_demands()
+        agenda, is_booked = self._agenda, bool(self._agenda.sizes[Priority.WORD])
         for service, share in enumerate(SHARES):
-            refill = share.refill + LENT[service] * self._agenda.is_hauling
-            refill -= YIELDED[service] * bool(self._agenda.sizes[Priority.WORD])
+            lent = PASSED[service] if is_booked and agenda.is_passing else LENT[service] * agenda.is_hauling
+            refill = share.refill + lent - YIELDED[service] * is_booked
             most = max(share.bucket * self._depth, self._wanted[service])
             self._credits[service] = min(self._credits[service] + refill * gain, most)
             more = air_bytes(share.load) if air_bytes and share.load else self._depth
