@@ -32,6 +32,7 @@ CHEAP_WAKE_S = 300.0  # with rounds so long, a stake can afford to wake in each
 WORTHWHILE_SHARE = 0.25  # of the bucket: a frame that is cut short by the budget is at least this large
 FULL_SHARE = 0.45  # ... or this, for routine cargo where frames do not collide
 SHORT_ROUNDS = 3  # the wait for bytes, or for room at a parent
+FUNNEL_HOPS, SOUGHT_ROUNDS = 2, 5  # what is near a gateway; and for how long one expects more urgent parcels
 RELEASES, RELEASE_ROUNDS = 3, 5  # the sendings of word that readings are in the office, and the gap between them
 
 MARK, _HURRY, _ASIDE = b"\xd1", 0x80, 0x80
@@ -100,16 +101,18 @@ class Carrier:
         self._releases: Counter[bytes] = Counter()  # ... likewise
         self._is_sink = self._is_roused = False
         self._now_s = self._release_s = self._short_s = -math.inf
+        self._urged_s = -math.inf  # when it was last brought an urgent parcel
         self._serial = number
 
     @property
     def load_bytes(self) -> int:
         return sum(map(len, self._held))
 
-    @property
-    def is_behind(self) -> bool:
-        """Whether it holds more urgent parcels than a frame can take."""
-        return sum(len(parcel) for parcel, each in self._held.items() if each.is_urgent) > self.parcel_bytes
+    def is_behind(self, distance: int) -> bool:
+        """Whether it holds more urgent parcels than a frame can take, or any near a gateway, where all must pass."""
+        urgent_bytes = sum(len(parcel) for parcel, each in self._held.items() if each.is_urgent)
+        is_sought = self._is_sink and self._now_s < self._urged_s + SOUGHT_ROUNDS * self._round_s
+        return is_sought or urgent_bytes > self.parcel_bytes * (distance > FUNNEL_HOPS)
 
     @property
     def due_s(self) -> float:
@@ -144,7 +147,7 @@ class Carrier:
     def hasten(self) -> None:
         """Ends every wait, as when the way to a gateway has returned."""
         self._held = {parcel: _Held(each.is_urgent) for parcel, each in self._held.items()}
-        self._parents, self._release_s, self._short_s = {}, -math.inf, -math.inf
+        self._parents, self._release_s, self._short_s, self._urged_s = {}, -math.inf, -math.inf, -math.inf
         self._trail.hasten()
 
     def post(self, parcel: bytes, is_urgent: bool = False) -> None:
@@ -201,6 +204,7 @@ class Carrier:
             if kind <= _Kind.ROUTINE and takes and 0 < len(body) <= self.parcel_bytes:
                 self._answers[frame[-_ANSWER_BYTES:]] = 2
                 self._is_roused |= serial >= _HURRY
+                self._urged_s = self._now_s if kind == _Kind.URGENT else self._urged_s
                 is_hurried = kind == _Kind.URGENT or self._are_wakes_cheap
                 if self._trail.note(parcels.code_of(body), sender, self._now_s, is_hurried):
                     self._hold(body, _Held(kind == _Kind.URGENT, is_aside=load >= _ASIDE))

@@ -119,7 +119,7 @@ class Reporter:
                 sent += carrier.speak(calls.parents, not calls.distance, calls.companions)
             if is_turn and (carrier.load_bytes or self._voucher.is_awaiting or len(calls.parents) < 2):
                 sweeper.listen_after()
-        self._agenda.is_hauling = carrier.is_behind and calls.distance is not None
+        self._agenda.is_hauling = calls.distance is not None and carrier.is_behind(calls.distance)
         sweeper.plan(calls.distance, len(calls.parents), neighbours.listens, neighbours.crowded)
         arrived = self._take_arrived() if self._is_gateway else ()
         return output._replace(payloads=[*output.payloads, *sent], parcels=arrived) if sent or arrived else output
