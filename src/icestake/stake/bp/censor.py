@@ -8,6 +8,7 @@ from icestake.stake.bootstrap.anchors import Anchors
 from icestake.stake.bp.belief import Belief
 from icestake.stake.bp.mode import NOW, adopt
 from icestake.stake.core.particles import CLOUD_BYTES, new_clouds, pack_cloud, sigma_code, spread, unpack_cloud
+from icestake.stake.gnss.receiver import coarseness
 from icestake.stake.model import Model
 from icestake.stake.radio import wire
 from icestake.stake.radio.neighbours import CONFIRMED, MAX_MODES, MISFIT_UNITS
@@ -128,11 +129,13 @@ class Censor:
             return
         stale_m2 = spread(tie_point.cloud, self._tie_point, -1.0)[0]  # old particles only widen regions, by this much
         moved_m = max(abs(tie_point.cloud[0] - self._tie_point[0]), math.sqrt(stale_m2))
+        moved_m /= (coarser := coarseness(model))
         if not 0.4 < tie_point.loose_m2 / self._tie_point_m2 < 2.5:
             moved_m += TIE_POINT_M
         if not self._anchors.beacons.tied:
             moved_m = math.inf
-        if moved_m > 10 * TIE_POINT_M or (moved_m > TIE_POINT_M and (hurried or now - self._tied >= TIE_POINT_ROUNDS)):
+        is_rested = hurried or now - self._tied >= coarser * TIE_POINT_ROUNDS
+        if coarser * moved_m > 10 * TIE_POINT_M or (moved_m > TIE_POINT_M and is_rested):
             self._tie_point[:], self._tied = tie_point.cloud, now
             self._tie_point_m2 = tie_point.loose_m2
             packed = np.zeros(CLOUD_BYTES, np.uint8)

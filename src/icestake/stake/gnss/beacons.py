@@ -15,7 +15,7 @@ from icestake.stake.core import particles
 from icestake.stake.core.arrays import Points
 from icestake.stake.core.particles import CLOUD_BYTES, SIGMA_OF_CODE, new_clouds, sigma_code
 from icestake.stake.gnss.raim import FEW, SMALL_SURVEY_M, turn_share
-from icestake.stake.gnss.receiver import SPEED_PRIOR, Track
+from icestake.stake.gnss.receiver import SPEED_PRIOR, Track, coarseness
 from icestake.stake.gnss.selection import in_line, least_useful
 from icestake.stake.gnss.verdict import SOUND, VERDICT_OF_CODE, Verdict
 from icestake.stake.model import Model
@@ -174,6 +174,7 @@ class Beacons:
         self.hop_s = max(model.round_s, 3600.0 * 150 / max(model.sheet.radio.budget_bytes_per_hour, 1))
         self._ahead_rounds = 2 + math.ceil(2 * model.sheet.radio.clock_error_s / model.round_s)
         self.latest_round = self._ahead_rounds  # that a stamp can name
+        self._news_m = NEWS_M * coarseness(model)
         self._gap_s = min(GAP_ROUNDS * model.round_s, GAP_M / model.bound_m_per_s)
         self._flood_rounds = (self._gap_s + 2 * model.sheet.gps.interval_s + 10 * self.hop_s) / model.round_s
 
@@ -539,7 +540,7 @@ class Beacons:
         live, nearer = self._tick - GAP_ROUNDS, 0
         for each in self.held.values():
             nearer += each.path < beacon.path and each.stamp > live
-        return nearer < PROMPT_BEACONS or abs(track.position - passed.position - passed.velocity * gap_s) > NEWS_M
+        return nearer < PROMPT_BEACONS or abs(track.position - passed.position - passed.velocity * gap_s) > self._news_m
 
     def _shorten(self, beacon: Beacon, path: int) -> None:
         beacon.path = path

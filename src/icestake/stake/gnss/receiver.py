@@ -20,6 +20,7 @@ SURPRISE = 15.0  # chi-square of the recent innovations that marks a surge
 LAG = 2.0  # standard deviations of a fix: a track that lags a surge by more has noticed it
 LEANED = 0.5  # of a track's variance: a district lies between two anchors at least
 FITTED_M2 = 0.25  # regions were fitted with fixes of this variance, which stands for faults that no averaging removes
+FINE_RECEIVER_M, MOST_COARSENESS = 0.45, 2.0  # of `coarseness`: see journal/radio/why-a-survey-never-rested.md
 RESUME_FIXES = 6
 RESUMED = 0.7  # the correlation of a resumed position with the other states, which no track records
 
@@ -37,6 +38,13 @@ class Track(NamedTuple):
 def slow_m2(model: Model) -> float:
     """The variance, on each axis, of the error that lasts from one fix to the next."""
     return model.sheet.gps.wander_sigma_m**2 + model.sheet.gps.shared_sigma_m**2
+
+
+def coarseness(model: Model) -> float:
+    """How many times coarser news of an anchor may be. A change far within a fix's lasting error is of no use."""
+    gps = model.sheet.gps
+    lasting_m = math.hypot(gps.bias_sigma_m, gps.wander_sigma_m, gps.shared_sigma_m)
+    return min(max(lasting_m / FINE_RECEIVER_M, 1.0), MOST_COARSENESS)
 
 
 def district_m2(model: Model, track_m2: float) -> float:
