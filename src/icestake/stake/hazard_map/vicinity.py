@@ -172,7 +172,8 @@ class Vicinity:
         """The rows that `drawing` takes. Words count from `since_s` on, and `own_radius` is 0 if this stake vouches."""
         ranges_m = (unheard := self._unheard()) | self.ranges_m
         rows: list[tuple[float, complex, float, float, float]] = []
-        for tag in self.known.keys() | ranges_m.keys():
+        crowd = {address & TAG for address in self._neighbours.backbone.crowd}  # a listener is no stake's peer
+        for tag in self.known.keys() | ranges_m.keys() | crowd:
             known = self.last_known(tag, own, own_radius) if tag in unheard else self.known.get(tag)
             age_s = now_s - known.heard_s if known and known.heard_s > since_s else math.inf
             if known and known.doubt == VOUCHES and age_s < math.inf:

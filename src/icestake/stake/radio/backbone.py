@@ -38,6 +38,11 @@ class Backbone:
         return len(self._heard) > CROWD or bool(self.listeners)
 
     @property
+    def crowd(self) -> set[int]:
+        """All that it has heard, if they are one. A listener without a place may have sent only its hellos."""
+        return self._heard if self.is_crowd else set()
+
+    @property
     def is_member(self) -> bool:
         return self.is_crowd and not self.is_listener
 
