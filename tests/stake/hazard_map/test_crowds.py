@@ -10,7 +10,7 @@ from icestake.stake.radio.wire import Message
 from icestake.world.instruments import stake_configs
 from icestake.world.scenario import load_scenario
 from tests.stake.net import Net, grid
-from tests.world.support import line, write
+from tests.world.support import write
 
 
 def test_a_stake_that_keeps_quiet_answers_those_who_ask_after_it(monkeypatch):
@@ -21,7 +21,7 @@ def test_a_stake_that_keeps_quiet_answers_those_who_ask_after_it(monkeypatch):
 
 
 def test_a_crowd_draws_no_ground_while_a_stake_that_said_only_hello_may_stand_on_it(tmp_path):
-    scenario = load_scenario(write(tmp_path, line(2), radio={"collisions": True}))
+    scenario = load_scenario(write(tmp_path, [{"x": 0, "y": 0, "gps": 1}], {}, radio={"collisions": True}))
     told, own = stake_configs(scenario, np.arange(1))[0], 100 + 100j
     model = model_of(told.sheet, told.box, told.round_s)
     vicinity = Vicinity(neighbours := Neighbours(1, 0, model), model)
