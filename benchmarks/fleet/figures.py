@@ -14,7 +14,7 @@ from icestake.world.scenario import load_scenario
 
 _MINUTE_S, _TOGETHER_S = 60.0, 10.0
 _CLOCKS_S = 0.1  # by which the machines' may differ
-_ASK = np.dtype([("machine", int), ("row", int), *((name, float) for name in ("due", "began", "ended", "t_s"))])
+ASK = np.dtype([("machine", int), ("row", int), *((name, float) for name in ("due", "began", "ended", "t_s"))])
 
 
 def measure(fleet: Fleet, notes: Path, found: Findings) -> None:
@@ -22,7 +22,7 @@ def measure(fleet: Fleet, notes: Path, found: Findings) -> None:
     asks = np.concatenate([_read_asks(path) for path in notes.glob("*.asks")])
     views = {int(path.stem): list(map(json.loads, path.read_text().splitlines())) for path in notes.glob("*.views")}
     host_of = place(scenario, plan.hosts)[asks["row"]]
-    _check_order(asks, found)
+    check_order(asks, found)
 
     for each in (each for each in outages(fleet, notes) if each.is_takeover):
         answers = asks["ended"][(host_of == each.host) & (asks["began"] > each.began) & np.isfinite(asks["t_s"])]
@@ -50,10 +50,10 @@ def measure(fleet: Fleet, notes: Path, found: Findings) -> None:
 
 def _read_asks(path: Path) -> np.ndarray:
     lines = (line.split() for line in path.read_text().splitlines())
-    return np.array([(int(path.stem), int(words[0]), *map(float, words[1:])) for words in lines], _ASK)
+    return np.array([(int(path.stem), int(words[0]), *map(float, words[1:])) for words in lines], ASK)
 
 
-def _check_order(asks: np.ndarray, found: Findings) -> None:
+def check_order(asks: np.ndarray, found: Findings) -> None:
     """No answer is older than one that any machine had before it asked."""
     asks = np.sort(asks[np.isfinite(asks["t_s"])], order=["row", "ended"])
     found.figures["answers of the steady load"] = len(asks)
