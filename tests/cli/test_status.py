@@ -115,3 +115,11 @@ def test_many_folders_read_side_by_side_give_the_same_status(tmp_path, monkeypat
     monkeypatch.setattr(status, "cores", lambda: 4)
     assert ask(*runs, "--json") == in_turn
     assert in_turn["alarms"] and in_turn["collection"]["nearly_full"] == ["s4"]
+
+
+def test_the_state_of_the_hosts_has_lines_of_its_own(troubled, monkeypatch):
+    alone = ask(troubled).splitlines()
+    cluster = {"hosts": [{"state": "running"}] * 3, "spares": 1, "asked": 0, "advice": ["Wait."]}
+    monkeypatch.setattr("icestake.cli.status.ask_hosts", lambda _: cluster)
+    hosts = ["hosts       3 running, 1 spare ready, as host 0 has heard", f"{'':<14}Wait."]
+    assert ask(troubled).splitlines() == alone + hosts

@@ -44,6 +44,5 @@ def command(runs: tuple[Path, ...], as_json: bool, since_s: float | None, at: st
             step("comparing")
             status["changes"] = now.changes(since_s)
         briefing = describe_changes(status["changes"], run.start) + "\n\n"
-    if cluster:
-        briefing = f"\n{describe_hosts(cluster)}{briefing}"
-    click.echo(json.dumps(status, allow_nan=False) if as_json else briefing + describe(status))
+    hosts = f"\n{describe_hosts(cluster)}" if cluster else ""
+    click.echo(json.dumps(status, allow_nan=False) if as_json else briefing + describe(status) + hosts)
