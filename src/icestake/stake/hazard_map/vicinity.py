@@ -11,6 +11,7 @@ from icestake.stake.hazard_map.bearings import Bearings
 from icestake.stake.hazard_map.grid import RANGE_CELLS, Grid
 from icestake.stake.integrity.gaps.records import TAG, WORD
 from icestake.stake.model import Model
+from icestake.stake.ports import USABLE_REACH_M
 from icestake.stake.radio.neighbours import MODES, WIDTH, Neighbours
 
 # A standing: a stake's tag above its doubt, then its place. The doubt is a radius, in the place's units.
@@ -19,7 +20,7 @@ UNITS, _WRAP = 16, 1 << 16  # to a cell
 PAD_M = 6.0  # round where a stake was last known to stand
 MOST_KNOWN, CROWDED_OUT_ROUNDS = 1024, 100  # with so many, those that have been silent for so long are forgotten
 BELIEVED_ROUNDS, BELIEF_SIGMAS = 20, 3.0  # a place that is so much older than a peer's belief gives way to that
-REPORTED_CELLS = 0.8 * RANGE_CELLS  # a silent stake so near is reported
+REPORTED_CELLS = 0.8 * RANGE_CELLS  # a silent or unusable stake so near is reported
 _SHEAR = 0.1  # of the speed bound: how fast a silent neighbour may stray from this stake's own motion
 _SLANT, _BLOCKED_M = 0.8, 10.0  # a range may be this much longer than the level distance
 
@@ -159,14 +160,19 @@ class Vicinity:
         return self.known.get(tag)
 
     def report(self, since_s: float, own: complex) -> bytes:
-        """Of one with a known place, that it has not heard since then. They take turns."""
-        silent = [
+        """Of one with a known place, that it has not heard since then or that is not usable. They take turns.
+
+        A stake beside it may never have heard it, over a link that carries one way, and would call its ground clear.
+        """
+        usable = (USABLE_REACH_M + PAD_M) / self._cell_m
+        doubtful = [
             standing(tag, doubt_of(known.radius), known.place)
             for tag, known in self.known.items()
-            if known.heard_s < since_s and known.place and abs(offset(known.place, own)) < REPORTED_CELLS
+            if known.heard_s < since_s or known.radius > usable
+            if known.place and abs(offset(known.place, own)) < REPORTED_CELLS
         ]
         self._reports += 1
-        return silent[self._reports % len(silent)] if silent else b""
+        return doubtful[self._reports % len(doubtful)] if doubtful else b""
 
     def around(self, now_s: float, since_s: float, own: complex, own_radius: float) -> np.ndarray:
         """The rows that `drawing` takes. Words count from `since_s` on, and `own_radius` is 0 if this stake vouches."""
