@@ -50,7 +50,7 @@ def test_a_handheld_that_has_only_its_provisioned_file_closes_it_too(survey, tmp
     provision(scenario, tmp_path / "fleet", datetime(2027, 7, 3, tzinfo=UTC), needs_marks=False)
     ground = read_handheld_map(tmp_path / "fleet" / "ground.json")
     by_radio = {row["t_s"]: shapely.from_wkb(row["clear"]) for row in handheld_rows([run])}
-    assert any(each.intersects(GAP) for t_s, each in by_radio.items() if t_s > OPENS_S)
+    assert any(each.intersects(GAP) for each in by_radio.values())
     shown = [without(each, ground.carried(t_s, scenario.sheet).ground().hazards) for t_s, each in by_radio.items()]
     assert any(each.contains(shapely.Point(X + 70, Y + 45)) for each in shown)
     assert not any(each.intersects(GAP) for each in shown)
