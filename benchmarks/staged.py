@@ -112,14 +112,19 @@ def search(track: Track, links: Histories, t_s: float, rng: np.random.Generator)
     return find_crevasses(link_rates(tame(links, DataSheet()), t_s), places(track, t_s, rng), RANGE_M)
 
 
-def inventory(links: Histories, places_at: Track, ages_at: Callable[[float], float] = lambda _: 0.0) -> Inventory:
+def inventory(
+    links: Histories,
+    places_at: Track,
+    ages_at: Callable[[float], float] = lambda _: 0.0,
+    sheet: DataSheet | None = None,
+) -> Inventory:
     """`places_at` gives what the stakes publish at a time, and `ages_at` the age of their evidence."""
 
     def published(t_s: float) -> Published:
         xy = places_at(t_s)
         return Published(xy, xy, np.full(len(xy), ages_at(t_s)))
 
-    return Inventory(links, DataSheet(), RANGE_M, published)
+    return Inventory(links, sheet or DataSheet(), RANGE_M, published)
 
 
 def season(track: Track, days: int, rng: np.random.Generator) -> Callable[[float], list[Crevasse]]:

@@ -48,6 +48,7 @@ from icestake.field.zones.enclosed import enclosed_ground
 from icestake.field.zones.forgotten import forgotten_bars
 from icestake.field.zones.hazard_files import read_hazards
 from icestake.field.zones.inspections import in_force, read_inspections, ridden_on, write_offs
+from icestake.field.zones.returned import Looks, looks_s, returned
 from icestake.field.zones.riding import Rides
 from icestake.field.zones.silenced import silenced_bars
 from icestake.field.zones.stretched import around, still_stretched, stretched_ground, stretched_stakes
@@ -272,8 +273,11 @@ class Survey:
                 f"a time may be at most {_MOST_DAYS_ON:,} days past the record's end, at {self.when(self.latest_s)}"
             )
         for t_s in times_s:
-            before = self.past.snapshot(t_s - GRACE_ROUNDS * self.round_s)
-            yield Moment(self, t_s, self._with_the_unheard(self.past.snapshot(t_s), t_s), before)
+            looked_s = [] if self.news or self.log is not None else looks_s(min(t_s, self.latest_s), self.round_s)
+            before_s = t_s - GRACE_ROUNDS * self.round_s
+            then = {each_s: self.past.snapshot(each_s) for each_s in sorted({*looked_s, before_s})}
+            looks = [(each_s, then[each_s]) for each_s in looked_s]
+            yield Moment(self, t_s, self._with_the_unheard(self.past.snapshot(t_s), t_s), then[before_s], looks)
 
     def _with_the_unheard(self, stakes: Estimates, t_s: float) -> Estimates:
         """A stake with readings and no estimate had stopped before its machine was replaced. It may be anywhere."""
@@ -301,6 +305,7 @@ class Moment:
     t_s: float
     stakes: Estimates
     before: Estimates  # `GRACE_ROUNDS` earlier
+    looks: Looks  # see `returned`. An office's bits and a field log have their own rules
 
     @cached_property
     def _alarms(self) -> list[Standing]:
@@ -443,6 +448,7 @@ class Moment:
         barred[[*self._held]] = True
         unpublished = len(np.setdiff1d(self.unpublished, self._unheard))
         mute = self.vanished | (survey.log is not None and is_unlogged(stakes, survey.links, t_s, survey.round_s))
+        mute |= returned(stakes, t_s, self.looks, survey.links, survey.round_s, survey.sheet)
         zones = find_zones(stakes, survey.links, t_s, survey.beat_s, survey.sheet, unpublished, mute, barred)
         listed = shapely.union_all([each.hazard for each in crevasses])
         bars = [bar._replace(area=lifts.left_of(bar)) for bar in (*self._torn, *self._doubts(listed, inspected))]

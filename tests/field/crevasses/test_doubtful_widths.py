@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from benchmarks import replanting, staged, widths
-from icestake.stake.ports import DAY_S
+from icestake.stake.ports import DAY_S, DataSheet, TerrainSheet
 from icestake.world.scenario import load_scenario
 
 
@@ -60,6 +60,31 @@ def test_a_crevasse_on_an_even_slope_is_measured_once_its_stakes_places_have_par
     (early,), (late,) = (over_a_brink(1, 5.1, 0.05, day=day) for day in (12, 30))
     assert early.opening_m.low <= 0.6 <= early.opening_m.high and early.opening_m.value == pytest.approx(0.6, abs=0.1)
     assert late.state == "opening" and 1 < late.opening_m.low <= 1.5 <= late.opening_m.high
+
+
+def with_fixed_altitudes(seed, m_per_day, parting_m_per_day, max_slope_deg=30.0):
+    """Such stakes' places follow their slant ranges. So they part at a brink, just as they do at a gap."""
+    rng = np.random.default_rng(seed)
+    xy = staged.grid(8, 6, rng, 0.2, 42)
+
+    def track(t_s):
+        return xy + np.outer((m_per_day + parting_m_per_day * (xy[:, 0] > 147)) * t_s / DAY_S, (1, 0))
+
+    links = staged.daily_means(staged.readings(track, np.arange(1, 12 * 12) * DAY_S / 12, rng, wild=0))
+    sheet = DataSheet(terrain=TerrainSheet(altimeter="fixed", max_slope_deg=max_slope_deg))
+    inventory = staged.inventory(links, lambda t_s: staged.places(track, t_s, rng), sheet=sheet)
+    return inventory.at(12 * DAY_S, with_history=False)
+
+
+@pytest.mark.parametrize(
+    ("m_per_day", "max_slope_deg", "state"),
+    [(2.5, 30.0, "suspected"), (0.3, 30.0, "opening"), (2.5, 10.0, "opening"), (2.5, 0.0, "opening")],
+)
+def test_with_fixed_altitudes_a_line_is_measured_only_if_no_brink_could_give_it(m_per_day, max_slope_deg, state):
+    """Ice of 2.5 m a day that rides from 5 degrees onto 25 lengthens the links across by 0.25 m a day."""
+    (found,) = with_fixed_altitudes(1, m_per_day, 0.25, max_slope_deg)
+    assert found.state == state and (found.opening_m.low == 0) == (state == "suspected")
+    assert found.opening_m.value == pytest.approx(3.0, abs=0.3)
 
 
 def test_a_small_move_that_few_links_show_changes_no_width(tmp_path):

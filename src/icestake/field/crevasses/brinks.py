@@ -1,7 +1,8 @@
 """Ice that rides over a brink at a steady speed lengthens the slant ranges across it, as a gap there would.
 
 The record has no altitudes, but two things tell them apart. A link on a slope reads longer than the distance between
-its stakes' places, and across a gap those places part. See journal/crevasses/a-brink-was-a-measured-crevasse.md.
+its stakes' places, and across a gap those places part. Neither holds if altitudes are fixed, since the places then
+follow the slant ranges. See journal/crevasses/a-brink-was-a-measured-crevasse.md.
 """
 
 from typing import NamedTuple
@@ -41,14 +42,18 @@ def may_be_a_brink(sighting: Sighting, ranging: Ranging, travel: Travel, t_s: fl
     forward_m, days = travel.by_m[banks.stakes] @ (normal.real, normal.imag), travel.days[banks.stakes]
     is_known = days == days.max()
     m_per_day = abs(np.median(forward_m[is_known])) / days.max() if days.any() else fastest_m_per_day
-    if 2 * m_per_day * _most_steeper(banks, is_ahead, normal, links, t_s) <= sighting.m_per_day.value:
+    steepest = 1 / np.cos(np.radians(ranging.terrain.max_slope_deg)) - 1
+    if ranging.terrain.altimeter == "fixed" and steepest:
+        return bool(2 * m_per_day * steepest > sighting.m_per_day.value)
+    steeper = _most_steeper(banks, is_ahead, normal, links, t_s)
+    if 2 * m_per_day * (steepest if steeper is None else steeper) <= sighting.m_per_day.value:
         return False
     is_front = is_known & np.isin(banks.stakes, np.append(links.a[sighting.links], links.b[sighting.links]))
     return not _have_parted(forward_m[is_front & ~is_ahead], forward_m[is_front & is_ahead])
 
 
-def _most_steeper(banks: Banks, is_ahead: np.ndarray, normal: complex, links: Histories, t_s: float) -> float:
-    """By what share of their length the links of one bank may read longer than those of the other."""
+def _most_steeper(banks: Banks, is_ahead: np.ndarray, normal: complex, links: Histories, t_s: float) -> float | None:
+    """By what share of their length the links of one bank may read longer than those of the other, if both have any."""
     links = links.take(np.flatnonzero(banks.holds(links.a, links.b)))
     links = links.take(np.flatnonzero(links.newest_s(t_s) > t_s - _FRESH_S))
     a, b = (np.searchsorted(banks.stakes, end) for end in (links.a, links.b))
@@ -59,7 +64,7 @@ def _most_steeper(banks: Banks, is_ahead: np.ndarray, normal: complex, links: Hi
     for is_own in is_ahead, ~is_ahead:
         rows = np.flatnonzero(is_own[a] & is_own[b] & (cosine > _SQUARE))
         if not len(rows):
-            return 0.0
+            return None
         slopes.append(usual := np.median(longer[rows]))
         error = max(1.48 * np.median(np.abs(longer[rows] - usual)), _LEAST_ERROR_M / np.median(length_m[rows]))
         variance += np.pi / 2 * error**2 / len(rows)

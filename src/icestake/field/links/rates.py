@@ -21,7 +21,7 @@ from icestake.field.links.link_fit import (
 )
 from icestake.field.links.steps import WIDE_M, Steps, find_steps
 from icestake.record.estimates import Estimates
-from icestake.stake.ports import DAY_S, DataSheet
+from icestake.stake.ports import DAY_S, DataSheet, TerrainSheet
 from icestake.stake.uplink.departures import SHEAR
 
 SUDDEN_DAYS = 2.0
@@ -66,6 +66,7 @@ class Ranging(NamedTuple):
     sigma_m: float  # of one ranging result
     fastest_m_per_day: float  # at which two stakes can part
     steps: Steps
+    terrain: TerrainSheet
 
     def compacted(self) -> tuple["Ranging", np.ndarray]:
         """As `Histories.compacted`."""
@@ -85,7 +86,7 @@ def tame(links: Histories, sheet: DataSheet) -> Ranging:
     sound[find_steps(links, slack_m, SHEAR * speed_m_per_s, longest_m).in_company(links).readings] = True
     sound[_lone(links, sound, longest_m)] = True
     steps = find_steps(links, max(WIDE_M, slack_m), speed_m_per_s, longest_m)
-    return Ranging(links.without(~sound), sigma_m, speed_m_per_s * DAY_S, steps)
+    return Ranging(links.without(~sound), sigma_m, speed_m_per_s * DAY_S, steps, sheet.terrain)
 
 
 def _lone(links: Histories, sound: np.ndarray, longest_m: float) -> np.ndarray:

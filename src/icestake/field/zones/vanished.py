@@ -66,7 +66,7 @@ def find_vanished(
     if is_full is not None:
         is_rationed = np.bincount(own, is_full[own] | is_full[peer], len(heard_s)) > 0
         unheard_since &= stakes.usable | ~is_rationed[stakes.stake]
-    return _has_stopped(stakes, round_s) | (((outlived > 0) & ~storm)[stakes.stake] & unheard_since)
+    return has_stopped(stakes, round_s) | (((outlived > 0) & ~storm)[stakes.stake] & unheard_since)
 
 
 def _ran_s(stakes: Estimates, round_s: float) -> np.ndarray:
@@ -74,7 +74,7 @@ def _ran_s(stakes: Estimates, round_s: float) -> np.ndarray:
     return np.fmax(stakes.t_s, stakes.next_s - round_s)
 
 
-def _has_stopped(stakes: Estimates, round_s: float) -> np.ndarray:
+def has_stopped(stakes: Estimates, round_s: float) -> np.ndarray:
     return _ran_s(stakes, round_s) < stakes.t_s.max(initial=0) - _quiet_s(round_s) - GRACE_ROUNDS * round_s
 
 
@@ -120,7 +120,7 @@ def vanished_since_s(
         if alarm.kind == "lost" and alarm.about in since_s:
             since_s[alarm.about] = min(since_s[alarm.about], alarm.t_s)
     stood_s = np.full(len(stakes.names), -np.inf)
-    stood_s[stakes.stake] = np.where(_has_stopped(stakes, round_s), _ran_s(stakes, round_s), -np.inf)
+    stood_s[stakes.stake] = np.where(has_stopped(stakes, round_s), _ran_s(stakes, round_s), -np.inf)
     if visits_s and since_s:  # readings outlast the estimates of a machine that was lost
         np.maximum.at(stood_s, np.append(links.a, links.b), np.tile(links.newest_s(t_s), 2))
     for name, own_s in zip(gone.ids, stood_s[gone.stake].tolist(), strict=True):

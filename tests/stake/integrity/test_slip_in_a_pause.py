@@ -1,10 +1,9 @@
-"""Two open bugs that one run shows: half a survey slips 2.5 m while both banks of the gap are paused."""
+"""Half a survey slips 2.5 m while both banks of the gap are paused."""
 
 import pytest
 import shapely
 
 import icestake
-from tests.open_bugs.marks import expect_failure
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
 
@@ -32,12 +31,11 @@ def test_regions_hold_a_slip_of_a_few_metres_once_its_stakes_run_again(slipped):
     assert coverage[RESUMED + 10 :].min() >= 0.9
 
 
-def test_a_gap_that_opened_in_a_pause_stays_closed_until_its_links_are_read(slipped, request):
+def test_a_gap_that_opened_in_a_pause_stays_closed_until_its_links_are_read(slipped):
     run = icestake.open_run(slipped[0])
 
     def clear_m(number):
         return run.at(60 * number).zones["clear"].intersection(GAP).length
 
     assert clear_m(PAUSED - 1) > 100 and not clear_m(RESUMED - 2) and not clear_m(ROUNDS - 1)
-    expect_failure(request, "ground reopens as soon as its stakes have places, on readings from before the pause")
     assert not any(map(clear_m, range(RESUMED, ROUNDS)))
