@@ -181,6 +181,8 @@ def test_a_narrow_gap_that_opens_behind_a_block_while_its_stakes_are_off_is_barr
 def test_a_silent_district_is_barred_once_its_rim_is_cut(tmp_path):
     """A gap that silences its far bank leaves the same record."""
     run = write(tmp_path, lambda _: XY, 10, round_s=60)
+    for minute in range(550, 594, 10):  # or all would seem to be back from a pause
+        staged.write_estimates(run, f"on{minute}", staged.estimates(XY, np.random.default_rng(6), 60.0 * minute))
     last = staged.estimates(XY, np.random.default_rng(6), 9.9 * HOUR_S)
     staged.write_estimates(run, "silent", replace(last, age_s=(XY[:, 0] > 247) * 0.8 * HOUR_S))
     with RecordWriter(run, "alarms") as writer:

@@ -15,7 +15,7 @@ from icestake.record.estimates import Estimates
 from icestake.stake.ports import DataSheet
 
 _LOOKS, _LOOK_ROUNDS = 4, 5  # so a stake waits 15 to 20 rounds, in which a bank's watch finds a gap
-_LONGEST_LOOK_S = 900.0  # in longer rounds, all links are due at once
+_DUE_S, _FEWEST_LOOKS = 3600.0, 2  # in long rounds it need wait only until all links are due, and have been answered
 _AWAY_ROUNDS, _AWAY_BYTES = 20, 1000  # no stake hears nothing for so long, nor for so much of a scarce budget
 
 Looks = Sequence[tuple[float, Estimates]]  # the survey at each of `looks_s`
@@ -23,9 +23,9 @@ Looks = Sequence[tuple[float, Estimates]]  # the survey at each of `looks_s`
 
 def looks_s(t_s: float, round_s: float) -> list[float]:
     """The rising times at which a stake must not have been away. They are fixed, so that no ground flickers."""
-    step_s = round_s * min(max(_LONGEST_LOOK_S // round_s, 1), _LOOK_ROUNDS)
-    last = math.ceil(t_s / step_s) - 1
-    return [step_s * each for each in range(max(last - _LOOKS + 1, 1), last + 1)]
+    step_s = round_s * min(max(_DUE_S / _LOOKS // round_s, 1), _LOOK_ROUNDS)
+    count, stop = min(max(math.ceil(_DUE_S / step_s), _FEWEST_LOOKS), _LOOKS), math.floor(t_s / step_s) + 1
+    return [step_s * each for each in range(max(stop - count, 1), stop)]
 
 
 def returned(
