@@ -37,7 +37,7 @@ def held_m(row, now_s=NOW_S):
 
 def test_a_rims_word_goes_so_many_hops_and_fades(model):
     row = row_of(12, model)
-    row[0].tell_of_links(2.4, NOW_S)
+    row[0].tell_of_links(2.4, 2, NOW_S)
     assert (held_m(row)[: LINK_HOPS + 1] > 2.4).all() and not held_m(row)[LINK_HOPS + 1 :].any()
     assert 0 < held_m(row, NOW_S + 60 * FADED_ROUNDS / 2)[0] < 2.4
     assert not held_m(row, NOW_S + 60 * FADED_ROUNDS).any()
@@ -57,6 +57,16 @@ def test_a_lone_step_counts_if_an_outage_held_it_up_and_no_restart(model, late_r
     row[0].tell_of_fixes(2.4 + 0j, NOW_S - 60 * late_rounds)
     row[1].flood._outbox.round = lived_rounds
     assert ((held_m(row) > 2.4) == is_held).all()
+
+
+@pytest.mark.parametrize("receivers", [1, 2])
+def test_one_link_shows_a_slip_only_beside_two_receivers_that_have_stepped(model, receivers):
+    row = row_of(3, model)
+    for each in row[:receivers]:
+        each.tell_of_fixes(2.4j, NOW_S)
+    held_m(row)
+    row[-1].tell_of_links(1.6, 1, NOW_S)
+    assert [each.length_m for each in row[-1].by_links()] == pytest.approx([2.4] * (receivers - 1))
 
 
 def test_sound_fixes_seldom_step_and_a_slip_shows_once_within_three(model):

@@ -116,12 +116,12 @@ class DisplacementMonitor:
         return self._news.is_warned or self._is_stranded
 
     @property
-    def stepped_m(self) -> float:
-        """The largest step of its links, if several have stepped while others hold, as on a gap's bank; else 0."""
+    def stepped(self) -> tuple[float, int]:
+        """The largest step of its links, and how many have surely stepped while others hold, as on a gap's bank."""
         broken = self._broken_m
         stepped = broken.keys() - self._excused - self._returned - self._strangers.keys()
-        is_bank = sum(map(self._has_taken_break, stepped)) >= RIM_SIGNS and len(self._sound - broken.keys()) > 0
-        return max(abs(change_m) for _, change_m in broken.values()) if is_bank else 0.0
+        count = sum(map(self._has_taken_break, stepped)) if stepped and self._sound - broken.keys() else 0
+        return max(abs(change_m) for _, change_m in broken.values()) if count else 0.0, count
 
     def take(self, now_s: float, results: list[tuple[Peer, float]]) -> None:
         """Call it before the results have changed the links."""

@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from icestake.stake.flood.flood import Flood, Topic
 from icestake.stake.gnss.steps import Slipped
+from icestake.stake.integrity.gaps.tears import FEWEST_TORN
 from icestake.stake.model import Model
 from icestake.stake.radio import wire
 from icestake.stake.radio.outbox import Outbox
@@ -73,10 +74,14 @@ class SlipNotice:
         apart_s = UNSEEN_ROUNDS * self._round_s
         return [Slipped(length_m, t_s - apart_s, t_s + apart_s) for length_m, t_s in found]
 
-    def tell_of_links(self, step_m: float, now_s: float) -> None:
-        """Takes how far some of the stake's links have stepped together, or 0."""
+    def tell_of_links(self, step_m: float, links: int, now_s: float) -> None:
+        """So many of the stake's links have stepped. A slip along a rim may show in one, if receivers bear it out."""
         if not 0.0 < step_m < LARGEST_M:
             return
+        if links < FEWEST_TORN:
+            if any(each.author == RIM for each in self.flood) or not (held_m := self.held_m(now_s)):
+                return
+            step_m = max(step_m, held_m / OBLIQUE)
         near = (each for each in self.flood if each.author == RIM and each.hops >= LINK_HOPS - NEAR_HOPS)
         since = self._round(now_s) - HELD_ROUNDS
         if not any(each.version > since and each.step.real > step_m - _UNIT_M for each in near):

@@ -101,7 +101,7 @@ class Locator:
         belief.errors.radio_came_right = self.displacement.has_come_right(now_s)
         self._kept_jump.update()
         anchors.station.least_tie_m = belief.errors.radio_jump_m * self._kept_jump.is_recalled
-        self.slips.tell_of_links(self.displacement.stepped_m, now_s)
+        self.slips.tell_of_links(*self.displacement.stepped, now_s)
         held_m, self.publisher.slipped_m = self.publisher.slipped_m, self.slips.held_m(now_s)
         if needs_evidence or self.publisher.slipped_m > held_m:
             belief.errors.expire()
