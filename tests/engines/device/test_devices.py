@@ -8,6 +8,7 @@ from contextlib import closing
 
 import pytest
 
+from icestake.engines.air.ports import RadioPort
 from icestake.engines.device import port as ports
 from icestake.engines.device.altimeter import Altimeter
 from icestake.engines.device.config import load_config
@@ -193,6 +194,22 @@ def test_a_radio_behind_udp(config):
                 assert select.select([port], [], [], 60)[0]
                 radio.read()
             assert radio.take_frames() == [Frame(1000.0, b"\7")]
+
+
+def test_a_stake_that_is_lent_its_dead_radios_port_lets_go_of_it(monkeypatch):
+    class Unlucky(socket.socket):
+        def connect(self, _):
+            self.bind(("127.0.0.1", 0))
+            super().connect(self.getsockname())
+
+    monkeypatch.setattr(socket, "socket", Unlucky)
+    with closing(Port("radio", "udp://127.0.0.1:7000", 1)) as port:
+        assert not port.connect() and not port.is_open and port.problem == "Connection refused"
+
+
+def test_the_airs_radios_are_on_ports_that_no_client_is_lent():
+    with closing(RadioPort()) as radio:
+        assert radio.number < 32_768  # from which Linux lends them
 
 
 @pytest.mark.parametrize("quality", [1, 2, 4, 5, 9])

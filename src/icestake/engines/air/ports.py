@@ -1,6 +1,8 @@
 """The devices' ends of the ports that a real stake opens."""
 
+import errno
 import os
+import random
 import socket
 import termios
 import tty
@@ -16,6 +18,19 @@ from icestake.engines.device.radio import pack, unpack
 
 LOOPBACK = "127.0.0.1"
 _DATAGRAM_BYTES = 1 << 16
+# Systems lend higher ports to clients, such as the stakes, which would then keep a stopped air from starting again.
+_PORTS = range(20_000, 32_768)
+
+
+def _bind(end: socket.socket, numbers: list[int]) -> None:
+    """To the first that is free."""
+    for number in numbers:
+        try:
+            return end.bind((LOOPBACK, number))
+        except OSError as error:
+            if error.errno != errno.EADDRINUSE or number == numbers[-1]:
+                end.close()
+                raise
 
 
 class RadioPort:
@@ -23,7 +38,7 @@ class RadioPort:
 
     def __init__(self, number: int = 0) -> None:
         self._socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-        self._socket.bind((LOOPBACK, number))
+        _bind(self._socket, [number] if number else random.sample(_PORTS, len(_PORTS)))
         self._socket.setblocking(False)
         self.number: int = self._socket.getsockname()[1]
         self._owner: tuple[str, int] | None = None

@@ -141,6 +141,8 @@ class Port:
         self._device = socket.socket(family, kind)
         self._device.setblocking(False)
         self._device.connect(where)
+        if self._device.getsockname() == self._device.getpeername():  # it was lent the port of a radio that is down
+            raise ConnectionRefusedError(errno.ECONNREFUSED, "it would hear only itself")
 
     def _fail(self, problem: str) -> None:
         self.close()
