@@ -1,10 +1,8 @@
-"""Real `air`, `stake` and `handheld` commands. Each wait is for a state, so a busy machine only makes it longer."""
+"""Real `air`, `stake` and `handheld` commands, on a shared clock. A busy machine only makes each wait longer."""
 
 import json
-import os
+import shlex
 import shutil
-import subprocess
-import sys
 import time
 from contextlib import ExitStack
 from functools import partial
@@ -17,6 +15,7 @@ from click.testing import CliRunner
 from icestake.cli import main
 from icestake.field.handheld_map import read_handheld_map
 from icestake.world.scenario import load_scenario
+from tests.engines.device.shared_clock import PROGRAM, shared_clock
 from tests.world import support
 
 X, Y = 425e3, 5150e3
@@ -36,17 +35,14 @@ def survey(folder, trip=None, **keys):
 
 @pytest.fixture
 def launch(tmp_path):
-    def start(log, *arguments, program=("-m", "icestake")):
-        command, file = [sys.executable, *program, *map(str, arguments)], (tmp_path / log).open("ab")
-        with file:
-            process = subprocess.Popen(
-                command, stdout=file, stderr=file, env=os.environ | {"OPENBLAS_NUM_THREADS": "1"}
-            )
+    def start(log, *arguments):
+        with (tmp_path / log).open("ab") as file:
+            process = clock.launch(*arguments, stdout=file, stderr=file)
         stack.callback(process.wait)
         stack.callback(process.kill)
         return process
 
-    with ExitStack() as stack:
+    with shared_clock(tmp_path) as clock, ExitStack() as stack:
         yield start
 
 
@@ -149,5 +145,5 @@ def install_release(folder):
     (info := folder / "icestake-9.9.dist-info").mkdir(parents=True)
     (info / "METADATA").write_text("Metadata-Version: 2.1\nName: icestake\nVersion: 9.9\n")
     (program := folder / "bin" / "icestake").parent.mkdir()
-    program.write_text(f'#!/bin/sh\nPYTHONPATH="{folder}" exec "{sys.executable}" -m icestake "$@"\n')
+    program.write_text(f'#!/bin/sh\nPYTHONPATH="{folder}" exec {shlex.join(PROGRAM)} "$@"\n')
     program.chmod(0o755)

@@ -1,4 +1,4 @@
-"""Real `air`, `stake` and `import` commands. Each wait is for a state, so a busy machine only makes it longer."""
+"""Real `air`, `stake` and `import` commands, on a shared clock. A busy machine only makes each wait longer."""
 
 from functools import partial
 
@@ -8,29 +8,15 @@ from tests.fleet.test_rehearsal import launch, wait  # noqa: F401
 from tests.office.surveys import gap, grid, icestake, route, rows_of
 
 GAP_S = 6000
-# `air` gives stakes 20 s to start, and on a busy machine they take longer. These load their code before it begins.
-LOADED_FIRST = """
-import os, sys, time
-from icestake.cli import main
-from icestake.engines import firmware
-import icestake.engines.device.station
-firmware.warm_up(is_frugal=True)
-firmware.warm_up = lambda is_frugal: None
-print("loaded", flush=True)
-while not os.path.exists(sys.argv[-1]):
-    time.sleep(0.2)
-main()
-"""
 
 
 def test_a_gap_among_real_stakes_reaches_the_office_by_radio_and_on_their_disks(tmp_path, launch):  # noqa: F811
     path = grid(tmp_path, 5, 4, (0, 4, 7, 15, 19), [5], duration_s=14_000, fault=[gap(GAP_S, 2)])
     air, office, fetched = tmp_path / "air", tmp_path / "office", tmp_path / "fetched"
-    files = [air / f"s{number}" / "stake.toml" for number in range(20)]
-    running = [launch("stakes.log", "stake", file, program=("-c", LOADED_FIRST)) for file in files]
+    running = [launch("air.log", "air", path, "--out", air, "--speedup", 60)]
     await_ = partial(wait, tmp_path, running)
-    await_(lambda: (tmp_path / "stakes.log").read_text().count("loaded") == len(files))
-    running.append(launch("air.log", "air", path, "--out", air, "--speedup", 60))
+    await_((air / "air.json").exists)
+    running += [launch("stakes.log", "stake", file) for file in air.glob("*/stake.toml")]
 
     def take(out, *sources):
         assert icestake("import", *sources, "--scenario", air / "scenario.toml", "--out", out).exit_code == 0

@@ -1,4 +1,7 @@
-"""Real `icestake stake` commands whose serial ports are pseudo-terminals, with the link emulator behind them."""
+"""Real `icestake stake` commands whose serial ports are pseudo-terminals, with the link emulator behind them.
+
+The stakes, the emulator and the cables keep to a shared clock, which waits for the slowest.
+"""
 
 import dataclasses
 import json
@@ -10,7 +13,7 @@ import sys
 import threading
 import tty
 from collections import deque
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from datetime import UTC, datetime
 from functools import reduce
 from operator import xor
@@ -26,6 +29,7 @@ from icestake.stake.ports import ranging_address
 from icestake.world.emulator import Emulator
 from icestake.world.instruments import Receivers
 from icestake.world.schedule import SLOTS, step_start_s
+from tests.engines.device.shared_clock import shared_clock
 
 POLL_S = 10.0  # the emulator hands over what a radio has heard this often
 
@@ -94,30 +98,29 @@ class Cable:
 class Drain(threading.Thread):
     """Reads the radios' cables and does nothing else, so that a line's time is that of its handing over."""
 
-    def __init__(self, cables, clock):
+    def __init__(self, cables, clock, shared):
         super().__init__(daemon=True)
-        self._cables, self._clock, self.is_wanted = cables, clock, True
+        self._cables, self._clock, self._shared, self.is_wanted = cables, clock, shared, True
         self.taken = deque()  # the row, the time and the lines
-        self.stalls = 0  # of half a round or more
         self.failure = None
 
     def run(self):
         try:
+            look = self._shared.join()
             while self.is_wanted:
-                began_s = self._clock.now_s()
+                look()
                 with suppress(OSError):  # one was unplugged meanwhile
                     select.select([fd for each in self._cables if (fd := each.fd) is not None], [], [], 0.02)
                 for row, cable in enumerate(self._cables):
                     if lines := cable.read():
                         self.taken.append((row, self._clock.now_s(), lines))
-                self.stalls += self._clock.now_s() - began_s >= 30
         except Exception as error:
             self.failure = error
 
 
 class Computer:
-    def __init__(self, folder, scenario, row, speedup, is_planted=True):
-        self.id, self._speedup = scenario.stakes.ids[row], speedup
+    def __init__(self, folder, scenario, row, speedup, shared, is_planted=True):
+        self.id, self._speedup, self._shared = scenario.stakes.ids[row], speedup, shared
         self.folder = folder = folder / self.id
         folder.mkdir()
         self.radio = Cable(folder / "radio")
@@ -134,9 +137,8 @@ class Computer:
 
     def boot(self):
         with (self.folder / "log").open("ab") as log:
-            command = self.command("--json", "--speedup", self._speedup)
-            environment = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
-            self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, env=environment)
+            arguments = "stake", self.config, "--json", "--speedup", self._speedup
+            self.process = self._shared.launch(*arguments, stdout=subprocess.PIPE, stderr=log)
         self._rest = b""
 
     def kill(self):
@@ -161,6 +163,9 @@ class Computer:
 
 class Bench:
     def __init__(self, folder, scenario, speedup, unplanted=()):
+        self._stack = ExitStack()
+        shared = self._stack.enter_context(shared_clock(folder))
+        self._look = shared.join()
         self.scenario, self.clock = scenario, Clock(scenario.start, speedup)
         self._emulator = Emulator(dataclasses.replace(scenario, round_s=POLL_S))
         rows = np.arange(len(scenario.stakes))
@@ -169,8 +174,8 @@ class Bench:
         self._noise = np.random.default_rng(1)
         self._step = int(self.clock.now_s() / POLL_S * SLOTS)
         self.traffic = [[] for _ in rows]  # the time and size of all that each radio was handed
-        self.computers = [Computer(folder, scenario, row, speedup, row not in unplanted) for row in rows]
-        self.drain = Drain([each.radio for each in self.computers], self.clock)
+        self.computers = [Computer(folder, scenario, row, speedup, shared, row not in unplanted) for row in rows]
+        self.drain = Drain([each.radio for each in self.computers], self.clock, shared)
         self.drain.start()
 
     def close(self):
@@ -180,6 +185,7 @@ class Bench:
             computer.kill()
             for cable in computer.cables:
                 cable.unplug()
+        self._stack.close()
 
     def run_rounds(self, count, until=lambda: False):
         """Until every running stake has woken so often, however long that takes, or until the condition holds."""
@@ -190,6 +196,7 @@ class Bench:
 
     def turn(self):
         assert self.drain.failure is None
+        self._look()
         outputs = {each.process.stdout.fileno(): each for each in self.computers if each.process}
         for fd in select.select(list(outputs), [], [], 0.005)[0]:
             outputs[fd].read()

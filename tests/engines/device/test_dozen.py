@@ -82,7 +82,7 @@ def play(bench, stick):
     return seen
 
 
-@pytest.mark.parametrize("age_s", [0, DAY_S], ids=["in the first hour", "a day in"])
+@pytest.mark.parametrize("age_s", [900, DAY_S], ids=["in the first hour", "a day in"])
 def test_a_dozen_stakes_survive_an_unplugging_and_a_kill(tmp_path, age_s):
     (stick := tmp_path / "stick").mkdir()
     with closing(Bench(tmp_path, survey(tmp_path / "survey", age_s), SPEEDUP)) as bench:
@@ -108,7 +108,7 @@ def check_budget(bench, seen):
         t_s, sizes = np.array(traffic).T
         assert t_s[-1] > seen["back_s"]
         assert max(sizes[(t_s >= first_s) & (t_s <= first_s + 3600)].sum() for first_s in t_s) <= 9000
-    assert all(each.radio.cut_lines <= bench.drain.stalls for each in bench.computers)
+    assert not any(each.radio.cut_lines for each in bench.computers)
 
 
 def check_readings(bench):
