@@ -4,7 +4,9 @@ A handheld rightly goes blank when a host stalls, and which cells are holes diff
 until there is ground, judge only its safety, and take the ends of their routes from the map.
 """
 
+import fcntl
 import json
+import os
 import time
 from contextlib import ExitStack
 from functools import partial
@@ -61,8 +63,19 @@ def visit(run, out, is_enough, *options):
 
 @pytest.fixture(scope="module")
 def saved(tmp_path_factory):
-    """Two hosts share the ground under the handhelds."""
-    folder = tmp_path_factory.mktemp("handheld")
+    """The first visitor's map, and the hosts' folders. One run serves all the workers that take tests from here."""
+    base = tmp_path_factory.getbasetemp()
+    link = (base.parent if "PYTEST_XDIST_WORKER" in os.environ else base) / "handheld"
+    with link.with_suffix(".lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not link.exists():
+            visit_two_hosts(folder := tmp_path_factory.mktemp("visited"))
+            link.symlink_to(folder)
+    return link.resolve() / "team.json", sorted(link.resolve().glob("run?"))
+
+
+def visit_two_hosts(folder):
+    """They share the ground under the handhelds."""
     path = MADE.write(folder / "scenario")
     path.write_text(f'{path.read_text()}\n[[handheld]]\nid = "=team 1"\nat_s = 600\nx = {X}\ny = {Y}\n')
     with ExitStack() as stack:
@@ -91,7 +104,6 @@ def saved(tmp_path_factory):
         outside = icestake("handheld", hosts.runs[0], "--at", f"{X + 9000},{Y}", "--out", folder / "no.json", code=2)
         hosts.stop()
     assert "no ground is clear" in blank and "outside the survey" in outside and "the way is clear" in along
-    return folder / "team.json", hosts.runs
 
 
 def clear_of(path):

@@ -18,7 +18,7 @@ from tests.engines.host.support import Launched, acks, answer, eventually, fleet
 from tests.world.support import fault, write
 
 SPEEDUP = 600
-FOREVER_S = 600_000
+FOREVER_S = 6_000_000  # which outlasts a test's time limit at any speed-up here
 
 
 def collected(*runs):
@@ -142,7 +142,7 @@ def test_a_full_stake_says_collect_first_and_takes_more_afterwards(tmp_path):
         arguments = "submit", str(run), "s0", "s1", "40", "--reading", f"{number:0120d}", "--timeout", "60"
         return CliRunner().invoke(main, arguments)
 
-    scenario, run = write(tmp_path, line(2), duration_s=100 * FOREVER_S), tmp_path / "run"
+    scenario, run = write(tmp_path, line(2), duration_s=10 * FOREVER_S), tmp_path / "run"
     with Launched(tmp_path / "output.txt", "run", scenario, "--out", run, "--speedup", 4 * SPEEDUP):
         answer(run, "s0", after_s=3600)
         taken, refusal = next((n, result) for n in range(500) if (result := submit(n)).exit_code)

@@ -34,13 +34,14 @@ from tests.engines.host.support import (
     frozen,
     held,
     line,
+    timeout_once_told,
     total,
 )
 from tests.storage.test_power_cuts import BLOCK_BYTES, log_end, spoil_block
 from tests.world.support import drive, every_fault, fault, field, write
 
 ROUND_S = 60
-FOREVER_S = 600_000
+FOREVER_S = 6_000_000  # which outlasts a test's time limit at any speed-up here
 
 
 def launch(folder, stakes, *options, out="run", **keys):
@@ -228,7 +229,9 @@ def test_ask_is_answered_by_the_stakes_own_process_with_a_row_of_the_record(live
     ],
 )
 def test_clients_are_told_the_cause(live, arguments, cause):
-    result = cli(arguments[0], live.run, *arguments[1:], "--timeout", 2)
+    client.collect(live.run)  # or a stake that has filled up meanwhile would name that cause
+    with timeout_once_told(cause, 2) as timeout_s:
+        result = cli(arguments[0], live.run, *arguments[1:], "--timeout", timeout_s)
     assert result.exit_code == (75 if arguments[-1] in ("paused", "crashed") else 2)
     assert cause in result.output
     assert not {"paused", "crashed"} & {ack["reading"] for ack in acks(live.run)}
@@ -240,7 +243,8 @@ def test_a_client_of_a_stalled_host_is_told_so_and_then_the_cause(live):
         assert "the host does not answer" in cli("ask", live.run, "s8", "--timeout", 2).output
     finally:
         os.kill(live.launched.process.pid, signal.SIGCONT)
-    assert "stake 's8' is not running" in cli("ask", live.run, "s8", "--timeout", 2).output
+    with timeout_once_told(cause := "stake 's8' is not running", 2) as timeout_s:
+        assert cause in cli("ask", live.run, "s8", "--timeout", timeout_s).output
 
 
 def test_submitted_readings_are_on_both_disks_and_in_the_record_once(live):
@@ -331,14 +335,27 @@ def test_real_stakes_read_live_altimeters_and_pay_for_their_answers(tmp_path):
 
 
 def test_a_synced_reading_outlives_a_power_cut_that_spoils_32_kib(tmp_path):
-    """At both ends of its link."""
-    run, keys = tmp_path / "run", {f"tape {number}" for number in range(8)}
+    """At both ends of its link. It is cut when the newest reading is only in the last 32 KiB of one end's log."""
+    run, keys = tmp_path / "run", set()
+
+    def submit():
+        keys.add(key := f"tape {len(keys):03}")
+        client.submit(run, "s0", "s1", 40.0, key, PATIENCE_S)
+        return key.encode()
+
+    def cut_after(key):
+        with frozen(launched):
+            cut = shutil.copytree(run / "disks", tmp_path / f"cut {len(keys)}")
+        if all(log_end(disk_path(cut, stake)) >= 8 * BLOCK_BYTES for stake in ("s0", "s1")):  # it starts over at times
+            end = log_end(path := disk_path(cut, "s1"))
+            at = Path(f"{path}-wal").read_bytes().find(key)
+            return at // BLOCK_BYTES > end // BLOCK_BYTES - 8 and key not in path.read_bytes() and cut
+
     with launch(tmp_path, line(2), "--speedup", 600, duration_s=FOREVER_S) as launched:
         answer(run, "s0")
-        for key in keys:
-            client.submit(run, "s0", "s1", 40.0, key, PATIENCE_S)
-        with frozen(launched):
-            cut = shutil.copytree(run / "disks", tmp_path / "cut")
+        for _ in range(7):
+            submit()
+        cut = eventually(lambda: cut_after(submit()))
     for path in (disk_path(cut, stake) for stake in ("s0", "s1")):
         end = log_end(path)
         for block in range(8):

@@ -41,6 +41,7 @@ from tests.engines.host.support import (
     frozen,
     held,
     line,
+    timeout_once_told,
     total,
 )
 from tests.world.support import fault, write
@@ -49,6 +50,7 @@ ROUND_S = 60
 SPEEDUP = 240
 IDS = [f"s{n}" for n in range(12)]  # four to a host, in order
 FOREVER_S = 600_000
+LOCKSTEP = "tests.engines.host.lockstep_double"
 LOADED_S = 30.0  # the lead for a scenario whose early rounds matter
 
 
@@ -75,7 +77,8 @@ def test_a_killed_host_rejoins_and_loses_nothing(three):
     killed_s = three.now_s()
     answer(three.runs[0], "s3", after_s=killed_s + 3 * ROUND_S)
     client.submit(three.runs[0], "s0", "s1", 39.5, "meanwhile", 120)
-    asked = CliRunner().invoke(main, ["ask", str(three.runs[0]), "s5", "--timeout", "3"])
+    with timeout_once_told("host 1 .* does not answer", 3) as timeout_s:
+        asked = CliRunner().invoke(main, ["ask", str(three.runs[0]), "s5", "--timeout", str(timeout_s)])
     assert asked.exit_code == 2 and re.search("host 1 .* does not answer", asked.output)
     restarted_s = three.now_s()
     three.start(1)
@@ -178,17 +181,25 @@ def test_readings_whose_other_end_is_long_lost_outlive_the_machine_of_their_last
         stake["x"] += 40
     settings = {
         "round_s": hour_s,
-        "duration_s": 5000 * hour_s,
+        "duration_s": 50_000 * hour_s,
         "fault": [fault("crash", 60 * hour_s, 1e9, 3, disk="empty")],
     }
-    with fleet(tmp_path, write(tmp_path / "scenario", stakes, **settings), 3, 8 * hour_s, lead_s=LOADED_S) as three:
+
+    def across():
+        return {("s4", ack["reading"]) for ack in acks(three.runs[0]) if (ack["a"], ack["b"]) == ("s4", "s3")}
+
+    with ExitStack() as stack:  # no host may skip the rounds before the crash
+        three = Fleet(stack, tmp_path, write(tmp_path / "scenario", stakes, **settings), 3, 8 * hour_s)
+        for index in range(3):
+            three.start(index, module=LOCKSTEP)
         answer(three.runs[1], "s4", after_s=110 * hour_s)
-        wanted = {("s4", ack["reading"]) for ack in acks(three.runs[0]) if (ack["a"], ack["b"]) == ("s4", "s3")}
+        wanted = eventually(across)
         three.hosts[1].kill()
         shutil.rmtree(three.runs[1])
         shutil.rmtree(three.data[1])
-        three.start(1)
+        three.start(1, module=LOCKSTEP)
         answer(three.runs[1], "s4", after_s=answer(three.runs[1], "s4")["t_s"] + 30 * hour_s)
+        eventually(lambda: wanted <= held(three.runs, IDS).keys())
         three.stop()
     assert wanted and wanted <= held(three.runs, IDS).keys()
 
@@ -208,7 +219,8 @@ def test_a_reading_that_was_answered_as_its_host_died_is_acknowledged(tmp_path, 
             shutil.rmtree(three.data[1])
         three.start(1)
         answer(three.runs[1], "s5", after_s=answer(three.runs[1], "s5")["t_s"] + 15 * ROUND_S)
-        eventually(lambda: any(ack["reading"] == name for ack in acks(*three.runs)))
+        found = eventually(lambda: [ack for ack in acks(*three.runs) if ack["reading"] == name])
+        eventually(lambda: {(found[0][end], name) for end in "ab"} <= held(three.runs, IDS).keys())
         three.stop()
     assert_durable(three.runs, [ack for ack in acks(*three.runs) if ack["reading"] == name])
 
@@ -344,8 +356,8 @@ def test_new_keys_are_granted_while_one_of_three_hosts_is_dead_and_the_others_re
 def test_a_lone_host_keeps_the_key_of_a_waiting_submission_through_a_cleaning(tmp_path, loses_votes):
     with fleet(tmp_path, write(tmp_path / "scenario", line(6), duration_s=FOREVER_S), 1, SPEEDUP) as hosts:
         answer(hosts.runs[0], "s0")
-        with suppress(LaterError):  # the ends are out of range
-            client.submit(hosts.runs[0], "s0", "s5", 200.0, "tape", 3)
+        with suppress(LaterError), timeout_once_told("no word that 's5'", 3) as timeout_s:  # they are out of range
+            client.submit(hosts.runs[0], "s0", "s5", 200.0, "tape", timeout_s)
         hosts.stop()
         shutil.rmtree(hosts.data[0])
         if loses_votes:
@@ -578,8 +590,11 @@ def test_new_keys_wait_for_unblock_after_two_of_three_hosts_lose_their_disks_tog
         for index in (1, 2):
             answer(three.runs[index], IDS[4 * index])
     eventually(lambda: "icestake unblock" in three.hosts[1].output)
-    with pytest.raises(UserError, match=r"try again later.*icestake unblock"):
-        client.submit(three.runs[0], "s0", "s1", 41.0, "laser", 3)
+    with (
+        pytest.raises(UserError, match=r"try again later.*icestake unblock"),
+        timeout_once_told("icestake unblock", 3) as timeout_s,
+    ):
+        client.submit(three.runs[0], "s0", "s1", 41.0, "laser", timeout_s)
     assert CliRunner().invoke(main, ["unblock", str(three.runs[0])]).exit_code == 0
     client.submit(three.runs[0], "s0", "s1", 41.0, "laser", 120)
 

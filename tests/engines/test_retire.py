@@ -9,7 +9,7 @@ from icestake.cli import main
 from icestake.engines.host import client
 from icestake.errors import LaterError, UserError
 from icestake.record.gathering import gather
-from tests.engines.host.support import PATIENCE_S, acks, answer, eventually, fleet, line
+from tests.engines.host.support import PATIENCE_S, acks, answer, eventually, fleet, line, timeout_once_told
 from tests.world.support import write
 
 SPEEDUP, FOREVER_S = 240, 600_000
@@ -37,12 +37,13 @@ def test_five_hosts_lose_three_in_turn_and_the_first_is_fenced_when_it_returns(t
 
         for index in (3, 4):
             hosts.hosts[index].kill()
-        code, said = retire(run, 4, "--timeout", 6)
+        with timeout_once_told("no host is retired yet", 6) as timeout_s:
+            code, said = retire(run, 4, "--timeout", timeout_s)
         assert code == 75 and "no host is retired yet" in said and not (run / "retired.json").exists()
         assert retire(run, 3, 4) == retire(hosts.runs[1], 4, 3) == (0, "Retired host 3, 4. 3 hosts go on.\n")
         eventually(lambda: not any(map(client.collect(run).get, ("failed", "unreached"))))
-        with pytest.raises(UserError, match=r"host 4 .* was retired"):
-            client.ask(run, "s8", 2)
+        with pytest.raises(UserError, match=r"host 4 .* was retired"), timeout_once_told("was retired", 2) as timeout_s:
+            client.ask(run, "s8", timeout_s)
 
         for _ in range(2):  # it is told by the others, and then by its own folder
             hosts.start(4)

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -11,6 +12,8 @@ from collections import defaultdict
 from contextlib import ExitStack, contextmanager, suppress
 from ipaddress import ip_address
 from pathlib import Path
+from types import SimpleNamespace
+from unittest.mock import patch
 
 from icestake.engines.host import client
 from icestake.errors import UserError
@@ -112,6 +115,24 @@ def answer(run, stake, after_s=-1.0):
             return estimate if estimate["t_s"] > after_s else None
 
     return eventually(attempt)
+
+
+@contextmanager
+def timeout_once_told(cause, least_s):
+    """For one call of a client. Its time runs out after `least_s`, but not before a host has named such a cause."""
+    began_s, told = time.monotonic(), []
+
+    def loads(text):
+        if re.search(cause, (message := json.loads(text)).get("waiting", "")):
+            told.append(message)
+        return message
+
+    def now_s():
+        return time.monotonic() + PATIENCE_S * (bool(told) and time.monotonic() > began_s + least_s)
+
+    own_time = SimpleNamespace(monotonic=now_s, sleep=time.sleep)
+    with patch.multiple(client, time=own_time, json=SimpleNamespace(loads=loads, dumps=json.dumps)):
+        yield PATIENCE_S
 
 
 def estimates(*runs):
