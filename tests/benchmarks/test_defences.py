@@ -7,6 +7,7 @@ import pytest
 from benchmarks.defences import clusters, ridge, storm
 from benchmarks.defences.__main__ import table
 from benchmarks.defences.common import Criterion, run
+from icestake.cores import forked_map
 from icestake.world.builtin import Layout, Survey, survey
 from icestake.world.builtin.layout import fastest, with_group
 from icestake.world.builtin.scenarios import FAST_BOUND, FAST_ICE_M_PER_DAY, SURGE_FACTOR, storm_fault
@@ -95,11 +96,12 @@ def test_traffic_returns_to_calm_once_a_six_hour_storm_is_repaired(tmp_path, kin
 
 @pytest.mark.timeout(3600)  # four long runs, which a busy machine can stretch past the usual limit for a hang
 def test_a_storm_leaves_far_stakes_and_later_traffic_undisturbed(tmp_path):
-    """The three forms differ only in their faults, so one calm run serves them all."""
+    """The three forms differ only in their faults, so one calm run serves them all. All four run side by side."""
     scenarios = {name: load_scenario(f"{name}-small") for name in ("storm", "storm-partition", "storm-split")}
-    calm, columns = run(storm.without_faults(scenarios["storm"], tmp_path), tmp_path / "calm", 1), {}
-    for name, scenario in scenarios.items():
-        outcome = run(scenario, tmp_path / name, 1)
+    scenarios["calm"] = storm.without_faults(scenarios["storm"], tmp_path)
+    *outcomes, calm = forked_map(lambda name: run(scenarios[name], tmp_path / name, 1), scenarios, len(scenarios))
+    columns = {}
+    for name, outcome in zip(scenarios, outcomes, strict=False):
         columns[name] = [*storm.judge(outcome), *storm.against_calm(outcome, calm, floor=UNSLEEPING_CALM)]
     assert not any(map(missed, columns.values())), "\n".join(table(columns))
 
