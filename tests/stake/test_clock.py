@@ -216,8 +216,9 @@ def test_a_step_in_the_middle_of_an_election_invents_no_time(tmp_path):
 
 @pytest.mark.parametrize("step_s", [-77, 75, 79])
 def test_a_time_at_the_edge_of_the_tolerance_is_drawn_in(tmp_path, step_s):
-    report, ids = run(tmp_path, lambda ids: [clock(1250, s := {"ids": ids[:1]}, step_s=step_s), crash(1200, s)], 50)
-    before_m, after_m = report.scores.reach_m[[19, -1], report.run.scenario.stakes.index[ids[0]]]
+    """The first stake has three links, and is still loose. Its nearest neighbour has its place."""
+    report, ids = run(tmp_path, lambda ids: [clock(1250, s := {"ids": ids[1:2]}, step_s=step_s), crash(1200, s)], 50)
+    before_m, after_m = report.scores.reach_m[[19, -1], report.run.scenario.stakes.index[ids[1]]]
     assert after_m <= 1.25 * before_m < 20
 
 

@@ -9,6 +9,7 @@ import random
 import pytest
 
 from icestake.errors import UserError
+from icestake.stake.flood import relay
 from icestake.stake.hazard_map.frames import is_of_the_map
 from icestake.stake.ports import Fix, Frame, address
 from icestake.stake.radio import wire
@@ -60,7 +61,7 @@ def test_damaged_and_foreign_frames_are_counted_and_change_nothing():
         extra = [Frame(frame.t_s, damaged(frame.payload, rng)) for frame in frames]
         extra += [Frame(each.t_s, other_survey.frames(each.body)[0]) for each in opened(frames)]
         extra = [each for each in extra if each.payload not in sent and not sent.add(each.payload)]  # no duplicates
-        others = (each for each in extra if each.payload[:1] not in (cargo.MARK, words.MARK))
+        others = (each for each in extra if each.payload[:1] not in (cargo.MARK, words.MARK, relay.MARK))
         bad.extend(each for each in others if not is_of_the_map(each.payload))  # those drop their own without a count
         return sorted(frames + extra, key=lambda frame: frame.t_s)
 
