@@ -129,7 +129,8 @@ class Censor:
             return
         stale_m2 = spread(tie_point.cloud, self._tie_point, -1.0)[0]  # old particles only widen regions, by this much
         moved_m = max(abs(tie_point.cloud[0] - self._tie_point[0]), math.sqrt(stale_m2))
-        moved_m /= (coarser := coarseness(model))
+        coarser = coarseness(model) if self.settled else 1.0  # a young mesh narrows by its tie points
+        moved_m /= coarser
         if not 0.4 < tie_point.loose_m2 / self._tie_point_m2 < 2.5:
             moved_m += TIE_POINT_M
         if not self._anchors.beacons.tied:
