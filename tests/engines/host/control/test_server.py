@@ -3,6 +3,7 @@ import resource
 import socket
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -10,8 +11,10 @@ import pytest
 
 from icestake.engines.host import client
 from icestake.engines.host.channel import Loop
+from icestake.engines.host.control.admission import RATE, Admission, Pauses
 from icestake.engines.host.control.server import ControlServer, Request
 from icestake.engines.host.share import Share
+from icestake.engines.host.transport.packets import Kind
 from icestake.errors import CollectFirstError, UserError
 from tests.engines.host.support import line
 from tests.world.support import make
@@ -89,3 +92,51 @@ def test_a_relayed_refusal_comes_whole_and_is_final_only_if_one_life_had_the_cal
         desk._reply_there(0, *desk._tickets, {"refused": refusal, "exit_code": 3})
         desk._relayed_back(1, desk._network.send.call_args.args[2])
     assert [(reply["exit_code"], refusal in reply["refused"]) for reply in replies] == [(exit_code, True)]
+
+
+@pytest.mark.parametrize("trouble", ["late", "starting"])
+@pytest.mark.parametrize("relays", [1, 20])
+def test_relays_send_a_troubled_host_no_more_than_it_takes_and_all_again_once_it_is_well(tmp_path, trouble, relays):
+    """Clients call 1,000 times a second, on a clock of the test's own. Every second reply is lost."""
+    clock, arrived, replies = SimpleNamespace(now_s=0.0), [], []
+
+    def send(sender, host, kind, body):
+        if kind == Kind.REQUEST:
+            arrived.append(body)
+            desks[0]._relayed_here(sender, body)
+        elif len(arrived) % 2:
+            desks[host]._relayed_back(0, body)
+
+    def arrivals_in_a_second():
+        before = len(arrived)
+        for call in range(1000):
+            clock.now_s += 0.001
+            desks[1 + call * 7 % 1009 % relays]._admit(clock.now_s, Request(0), replies.append)
+        return len(arrived) - before
+
+    with closing(Loop()) as loop, ExitStack() as stack:
+        share, desks = Share(make(tmp_path, line(2)), tmp_path), []
+        for index in range(1 + relays):
+            (own := tmp_path / str(index)).mkdir()
+            desk = ControlServer(
+                share, loop, None, SimpleNamespace(), own, lambda *order: desks[0].absent(order[2], "")
+            )
+            desks.append(stack.enter_context(closing(desk)))
+            desk.admission, desk._pauses = Admission(lambda: clock.now_s), Pauses(lambda: clock.now_s)
+            desk._share, desk.closed_because = SimpleNamespace(host_of=[0, 1], owners=[0, 0], index=index), ""
+            desk._network = SimpleNamespace(send=partial(send, index), silent_s=lambda _: 0.0, life_of=lambda _: 1)
+        assert arrivals_in_a_second() == 1000
+        desks[0].admission.is_late, desks[0].closed_because = trouble == "late", "starting" * (trouble == "starting")
+        arrivals_in_a_second()
+        assert 0.8 * RATE <= arrivals_in_a_second() <= RATE + relays
+        desks[0].admission.is_late, desks[0].closed_because = False, ""
+        for _ in range(5):
+            arrivals_in_a_second()
+        assert arrivals_in_a_second() == 1000
+
+
+def test_asks_that_a_relay_holds_back_hold_back_no_submission_and_nothing_for_another_host():
+    pauses = Pauses(lambda: 5.0)
+    pauses.heed(3, 0.8)
+    calls = [(3, "ask"), (3, "ask"), (3, "submit"), (3, "submit"), (4, "ask"), (4, "ask")]
+    assert [pauses.admits(*call) for call in calls] == [True, False, True, False, True, True]

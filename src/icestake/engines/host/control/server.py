@@ -24,7 +24,7 @@ from icestake.engines.host import client, witness
 from icestake.engines.host.addresses import parse_address
 from icestake.engines.host.channel import Loop
 from icestake.engines.host.client import Message
-from icestake.engines.host.control.admission import LATE, Admission
+from icestake.engines.host.control.admission import LATE, Admission, Pauses
 from icestake.engines.host.control.collect import Dispatch
 from icestake.engines.host.control.handheld import Visitors
 from icestake.engines.host.control.membership import Membership
@@ -99,7 +99,7 @@ class ControlServer:
     ) -> None:
         self.closed_because = "the stakes are still starting"
         self.is_over = self.is_late = False
-        self.admission = Admission()
+        self.admission, self._pauses = Admission(), Pauses()
         self.round_wall_s = share.round_wall_s
         self._share, self._network, self._acks, self._send = share, network, acks, send
         self._ids = share.scenario.stakes.ids
@@ -350,9 +350,12 @@ class ControlServer:
         request, reply = held
         host = int(self._share.host_of[request.stake])
         if self._network and host != self._share.index:
-            self._network.send(host, Kind.REQUEST, _REQUEST.pack(ticket, *request[:3]) + request.key.encode())
-            if life := self._network.life_of(host):
-                self._lives_asked.setdefault(ticket, set()).add(life)
+            if self._pauses.admits(host, bool(request.key)):
+                self._network.send(host, Kind.REQUEST, _REQUEST.pack(ticket, *request[:3]) + request.key.encode())
+                if life := self._network.life_of(host):
+                    self._lives_asked.setdefault(ticket, set()).add(life)
+            else:
+                reply({"waiting": ""})
             if self._network.silent_s(host) > _SILENT_S:
                 why = "was retired" if host in self._network.retired else "does not answer"
                 reply({"waiting": f"host {host} ({self._network.hosts[host]}), which runs the stake, {why}"})
@@ -416,11 +419,14 @@ class ControlServer:
     def _reply_there(self, host: int, ticket: int, message: Message) -> None:
         assert self._network
         message = {name: _shortened(part) if isinstance(part, str) else part for name, part in message.items()}
+        if self.admission.is_late or self._closure():
+            message["pause_s"] = self.admission.pause_s(host)
         text = json.dumps(self._paced(message), separators=(",", ":"), ensure_ascii=False)
         self._network.send(host, Kind.REPLY, _TICKET.pack(ticket) + zlib.compress(text.encode()))
 
-    def _relayed_back(self, _: int, body: bytes) -> None:
+    def _relayed_back(self, host: int, body: bytes) -> None:
         (ticket,), message = _TICKET.unpack_from(body), json.loads(zlib.decompress(body[_TICKET.size :]))
+        self._pauses.heed(host, message.pop("pause_s", 0.0))
         if "exit_code" in message and len(self._lives_asked.get(ticket, ())) > 1:  # a stake's refusal
             message |= {"refused": str(left_open(message["refused"])), "exit_code": LaterError.exit_code}
         if "waiting" not in message:
