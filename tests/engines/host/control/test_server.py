@@ -130,7 +130,8 @@ def test_relays_send_a_troubled_host_no_more_than_it_takes_and_all_again_once_it
         arrivals_in_a_second()
         assert 0.8 * RATE <= arrivals_in_a_second() <= RATE + relays
         desks[0].admission.is_late, desks[0].closed_because = False, ""
-        for _ in range(5):
+        assert arrivals_in_a_second() <= 2 * RATE + relays
+        for _ in range(6):
             arrivals_in_a_second()
         assert arrivals_in_a_second() == 1000
 

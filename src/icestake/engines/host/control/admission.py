@@ -13,6 +13,7 @@ from collections.abc import Callable, Hashable
 RATE = 50.0  # requests of each kind, a second
 LATE = "the host is behind the clock, and serves few requests until it has caught up"
 _MOST_PAUSE_S = 1.0  # so that a relay soon learns that it need pause no longer
+_EASING_S = 6.0
 
 
 class Admission:
@@ -20,6 +21,7 @@ class Admission:
         self.is_late = False
         self._clock, self._spent_s = clock, defaultdict[Hashable, float](float)
         self._relayed_s: dict[int, float] = {}  # by host, oldest first
+        self._troubled_s = -math.inf
 
     def admits(self, kind: Hashable) -> bool:
         """Each kind has a token bucket of its own, so that a flood of one starves no other."""
@@ -30,13 +32,19 @@ class Admission:
             self._spent_s[kind] = max(self._spent_s[kind], now_s - 1) + 1 / RATE
         return is_admitted
 
-    def pause_s(self, relay: int) -> float:
-        """Between that host's requests of one kind, while this one can serve few."""
+    def pause_s(self, relay: int, is_closed: bool) -> float:
+        """Between that host's requests of one kind. A host that has skipped to the present is on time for a moment,
+        with all its clients waiting. So once its trouble ends, the rate only doubles each second.
+        """
         self._relayed_s.pop(relay, None)
         self._relayed_s[relay] = now_s = self._clock()
         while self._relayed_s[oldest := next(iter(self._relayed_s))] < now_s - 2 * _MOST_PAUSE_S:
             del self._relayed_s[oldest]
-        return min(len(self._relayed_s) / RATE, _MOST_PAUSE_S)
+        if self.is_late or is_closed:
+            self._troubled_s = now_s
+        if (well_s := now_s - self._troubled_s) >= _EASING_S:
+            return 0.0
+        return min(len(self._relayed_s) / (RATE * 2.0**well_s), _MOST_PAUSE_S)
 
 
 class Pauses:

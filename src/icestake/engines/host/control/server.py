@@ -419,8 +419,8 @@ class ControlServer:
     def _reply_there(self, host: int, ticket: int, message: Message) -> None:
         assert self._network
         message = {name: _shortened(part) if isinstance(part, str) else part for name, part in message.items()}
-        if self.admission.is_late or self._closure():
-            message["pause_s"] = self.admission.pause_s(host)
+        if pause_s := self.admission.pause_s(host, bool(self._closure())):
+            message["pause_s"] = round(pause_s, 4)
         text = json.dumps(self._paced(message), separators=(",", ":"), ensure_ascii=False)
         self._network.send(host, Kind.REPLY, _TICKET.pack(ticket) + zlib.compress(text.encode()))
 
