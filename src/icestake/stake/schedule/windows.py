@@ -32,7 +32,7 @@ SWEEP_FRAMES = 4  # the least length of a window in which it listens for stakes 
 SPARE_SHARE = 0.08  # of the battery, over a season, for listening throughout
 SAVED_SHARE = 0.002  # of the battery: the most of that which can be saved up, ten hours' worth by default
 # journal/radio/why-a-survey-never-rested.md has the measurements behind these two.
-FULL_LOAD, EASED_LOAD = 0.3, 0.22  # of the common window's time: with more to carry it is overloaded, until it has less
+FULL_LOAD, EASED_LOAD = 0.35, 0.3  # of the common window's time: with more to carry it is overloaded, until it has less
 LOAD_ROUNDS = 10  # that load is averaged over about so many
 RESUMING = 0.2  # of those savings, before a stake that has used them up is generous again
 
