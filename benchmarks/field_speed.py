@@ -25,7 +25,7 @@ def main(record: Path, only: tuple[str, ...]) -> None:
         scratch = Path(folder)
         run, last_day = scratch / "run", max(path.name for path in (record / "acks").iterdir())
         shutil.copytree(record, run, copy_function=os.link, ignore=shutil.ignore_patterns(last_day, "kept"))
-        click.echo("first pass: {:.1f} s, {:.1f} GB".format(*_timed("map", run, "--out", scratch / "map.html")))
+        click.echo(f"first pass: {_timed('map', run, '--out', scratch / 'map.html')}")
         (run / "kept").mkdir(exist_ok=True)
         shutil.copytree(run / "kept", scratch / "yesterday", copy_function=os.link)
         for table in ("acks", "estimates"):
@@ -37,21 +37,20 @@ def main(record: Path, only: tuple[str, ...]) -> None:
             "export": ["--out", scratch / "all.gpkg"],
             "map": ["--out", scratch / "map.html"],
             "status": ["--since", "24h"],
+            "briefing": ["--out", scratch / "briefing"],
+            "upkeep": ["--out", scratch / "sites"],
+            "report": ["--out", scratch / "report"],
+            "hazard": ["--point", end, "--width", "3", "--note", "a hole", "--at=-1h"],
         }
-        total_s = 0.0
         for name in only or commands:
             shutil.rmtree(run / "kept")
             shutil.copytree(scratch / "yesterday", run / "kept", copy_function=os.link)
-            (new_s, new_gb), (again_s, again_gb) = (_timed(name, run, *commands[name]) for _ in range(2))
-            click.echo(
-                f"{name:10} with a new day {new_s:6.1f} s, {new_gb:.1f} GB; again {again_s:6.1f} s, {again_gb:.1f} GB"
-            )
-            total_s += new_s
-        click.echo(f"{total_s:.1f} s in all with a new day")
+            new, again = (_timed(name, run, *commands[name]) for _ in range(2))
+            click.echo(f"{name:10} with a new day {new}; again {again}")
 
 
-def _timed(*arguments: str | Path) -> tuple[float, float]:
-    """Wall seconds, and the memory of the largest process in GB."""
+def _timed(*arguments: str | Path) -> str:
+    """The memory is that of the largest process."""
     began_s = time.monotonic()
     with tempfile.TemporaryFile("w+") as log:
         child = subprocess.Popen([sys.executable, "-m", "icestake", *arguments], stdout=log, stderr=log)
@@ -61,7 +60,8 @@ def _timed(*arguments: str | Path) -> tuple[float, float]:
             raise click.ClickException(f"{arguments[0]} failed: {said[-500:]}")
         if status:
             click.echo("There is no route, so the search for one was not timed.")
-    return time.monotonic() - began_s, used.ru_maxrss * 1024 / 1e9
+    wall_s, cpu_s = time.monotonic() - began_s, used.ru_utime + used.ru_stime
+    return f"{wall_s:6.1f} s, {cpu_s:6.1f} CPU s, {used.ru_maxrss * 1024 / 1e9:.1f} GB"
 
 
 if __name__ == "__main__":

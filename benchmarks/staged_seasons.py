@@ -87,6 +87,10 @@ def _struck(scenario: Scenario, t_s: float, *kinds: str, slack_s: float = 0.0) -
     return struck
 
 
+def _is_down(scenario: Scenario, t_s: float, *kinds: str, slack_s: float = 0.0) -> np.ndarray:
+    return _struck(scenario, t_s, "crash", "move", *kinds, slack_s=slack_s) | (scenario.stakes.planted_s > t_s)
+
+
 def _readings(scenario: Scenario, rng: np.random.Generator) -> Iterator[pa.Table]:
     """Each link is ranged every hour while it is in range, and its results are averaged at its own time of day."""
     ice, ranging, count = scenario.ice, scenario.hardware.ranging, len(scenario.stakes)
@@ -100,7 +104,7 @@ def _readings(scenario: Scenario, rng: np.random.Generator) -> Iterator[pa.Table
         t_s = (turn - 0.5) * RANGE_AGAIN_S
         at, z = ice.positions(t_s) @ (1, 1j) / scenario.map_scale, ice.altitudes(t_s)
         true_m = np.hypot(np.abs(at[a] - at[b]), z[a] - z[b])
-        is_off = _struck(scenario, t_s, "crash", "silence", "move", slack_s=RANGE_AGAIN_S)
+        is_off = _is_down(scenario, t_s, "silence", slack_s=RANGE_AGAIN_S)
         is_live = ~is_off[a] & ~is_off[b] & (true_m <= scenario.hardware.link_range_m)
         is_heard = is_live & (rng.random(len(a)) < HEARD)
         sums += is_heard, is_heard * t_s, is_heard * true_m
@@ -138,7 +142,7 @@ def _estimates(scenario: Scenario, rng: np.random.Generator) -> Iterator[Estimat
             growth_m_per_s=np.full(len(xy), _GROWTH_M_PER_DAY / DAY_S),
             **dict(zip(("x", "y", "vx", "vy"), np.hstack([xy, ice.velocity]).T, strict=True)),
         )
-        parts.append(rows.take(~_struck(scenario, t_s, "crash", "move")))
+        parts.append(rows.take(~_is_down(scenario, t_s)))
         if not t_s % DAY_S:
             yield Estimates.concatenate(parts)
             parts = []
