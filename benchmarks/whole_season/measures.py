@@ -72,5 +72,5 @@ def _costs(folder: Path) -> Iterator[str]:
     days, cpu_s, mib = np.loadtxt(folder / COSTS_FILE, delimiter=",", ndmin=2).T
     for first in range(1, len(days), _COST_DAYS):
         own = slice(first, first + _COST_DAYS)
-        each_s = np.diff(cpu_s, prepend=0)[own]
-        yield f"days {days[own][0]:.0f} to {days[own][-1]:.0f}: {each_s.mean():.0f} CPU s a day, {mib[own].max():.0f} MiB"
+        mean_s, span = np.diff(cpu_s, prepend=0)[own].mean(), f"days {days[own][0]:.0f} to {days[own][-1]:.0f}"
+        yield f"{span}: {mean_s:.0f} CPU s a day, {mib[own].max():.0f} MiB"
