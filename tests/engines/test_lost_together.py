@@ -114,8 +114,14 @@ def test_neither_a_backup_nor_an_empty_machine_passes_for_a_rack_that_was_lost_b
     assert keys(*lost) <= listed(found) and not found.doubts
 
 
-def test_machines_that_are_lost_in_turn_and_then_all_their_runs_leave_no_doubt_under_a_new_hosts_file(tmp_path):
+@pytest.mark.parametrize("is_slow", [False, True], ids=["loaded in time", "launched in time"])
+def test_machines_that_are_lost_in_turn_and_then_all_their_runs_leave_no_doubt_under_a_new_hosts_file(
+    tmp_path, is_slow
+):
     with fleet(tmp_path, write(tmp_path / "s", line(6), duration_s=FOREVER_S), 3, SPEEDUP) as hosts:
+        if is_slow:
+            with frozen(*hosts.hosts.values()):
+                eventually(lambda: hosts.now_s() > LAUNCH_GRACE_S * SPEEDUP)
         for index, run in enumerate(hosts.runs):
             answer(run, f"s{2 * index}")
             client.submit(run, f"s{2 * index}", f"s{2 * index + 1}", 40.0, f"on {index}", 120)

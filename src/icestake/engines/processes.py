@@ -29,7 +29,7 @@ from icestake.engines.host.share import STAKE_MODULE, Share
 from icestake.engines.host.supervisor import Supervisor
 from icestake.engines.host.transport import packets
 from icestake.engines.host.transport.network import Network
-from icestake.engines.host.transport.platform import listening_ip, since_boot_s
+from icestake.engines.host.transport.platform import THIS_MACHINE, listening_ip, since_boot_s
 from icestake.engines.host.transport.roster import Roster
 from icestake.engines.host.transport.standby import Standby
 from icestake.engines.secret import read_secret
@@ -309,4 +309,7 @@ def _connect(share: Share, key: bytes, roster: Roster, loop: Loop, health: Healt
     if share.host_count == 1:
         return None
     beat_s = min(max(share.round_wall_s / SLOTS, _BEAT_S[0]), _BEAT_S[1])
-    return Network(loop, share.hosts, share.index, key, beat_s, health.counts, roster, address=share.address)
+    platform = THIS_MACHINE
+    if share.is_first_launch:  # its life's name is all that shows readers a launch in time, however slow its loading
+        platform = platform._replace(time_ns=lambda: round(share.launched_at * 1e9))
+    return Network(loop, share.hosts, share.index, key, beat_s, health.counts, roster, platform, share.address)
