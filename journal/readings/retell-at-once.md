@@ -2,6 +2,8 @@
 
 Entry: D7, K108
 
+[A quote in the answer](the-answer-quotes-the-offer.md) has since replaced this retelling. The limit on submissions stands.
+
 **Problem.** [Retelling](both-ends-neighbours-keep-it.md) waited three rounds, or up to 90 while a stake sought its place, and never happened on a scarce or poor radio. Acknowledged readings were still lost on two seeds of six.
 A second reader also rejected the argument that late refills cannot be helped, since a stake could limit the sum of its logs.
 

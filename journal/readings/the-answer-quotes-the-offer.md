@@ -35,6 +35,8 @@ I first marked measured readings too. In the property test with sections of 40 b
 | `wipe-collisions` | 0, 0, 5 | 0, 0, 1 | 0.895 | 0.891 | 16,750 | 16,480 |
 | `wipe-scarce` | 6, 9, 20 | 0, 3, 9 | 0.303 | 0.242 | 3,950 | 3,960 |
 
+`b`'s estimator gets a reading one wake later. On four fresh layouts of 120 stakes, the cold start lost 2.36 rounds of usable ground, where it had lost 2.30.
+
 **A scarce radio's cold start pays for it,** with 0.06 of its open share in those 150 rounds. That is less than the 0.08 of a single telling as a spare, on other code.
 
 I listed the readings that seed 3 still loses. All are of one corner of the survey, where the faults took nearly every stake. In ten of the eleven, neither end had more than one neighbour left, and in three none had any. Some wipe beats any number of copies.
