@@ -27,6 +27,11 @@ Either the greatest difference of slope that its links allow (three errors), at 
 **The cost is the last two rows.** Such a crevasse is listed, barred and given its right value, but its interval starts at 0. Staged places are off by 0.8 m in each axis, afresh at each search, and real ones by about 0.3 m, so real surveys should lose less. That is not measured.
 The stakes' own altitudes in the record would settle a brink at once, and are the better design. With fixed altitudes the places part at a brink too, and nothing can tell.
 
+**The third fix is for fixed altitudes.** Their places follow the slant ranges, so they part at a brink, and their links show only the slopes on which they were planted. Both tests above were blind there, and called a brink measured.
+Such a line is now measured only if the data sheet's steepest slope could not give half its rate, at the speed that its stakes have. Ice that is stated to be level is judged as before.
+At the usual 30 degrees, a gap that opens by under 31% of the ice's speed stays `suspected` for good. It has the same value and the same bar, so no more ground is closed.
+With live altimeters too, a bank with no link square to the line used to rule a brink out. It now allows for that steepest slope.
+
 **What ranges alone cannot tell.** From 5 to 10 degrees, a link reads 1.2% longer. That is 0.5 m, as much as its own bias, so a few links do not show it. And a surface that really stretches between two rows has the ranges of a gap (R39).
 `icestake crevasses` now says that under every list.
 
@@ -35,4 +40,4 @@ The stakes' own altitudes in the record would settle a brink at once, and are th
 | Ask that the stakes' places part too | They are good to 0.3 m, so no crevasse under about 0.8 m could be called measured. Built, but only where the slopes leave doubt. |
 | Use the elevation model | Many surveys have none. Not built. |
 
-**Tests.** `test_a_line_on_a_brink_is_only_suspected` and `test_a_crevasse_on_an_even_slope_is_measured_once_its_stakes_places_have_parted`.
+**Tests.** `test_a_line_on_a_brink_is_only_suspected`, `test_with_fixed_altitudes_a_line_is_measured_only_if_no_brink_could_give_it` and `test_a_crevasse_on_an_even_slope_is_measured_once_its_stakes_places_have_parted`.

@@ -2,7 +2,7 @@
 
 Entry: R44
 
-This settles the stake that is switched off. Running stakes on ice of 13 times the bound still miss in one survey of 17, as the last section says.
+This settles the stake that is switched off. Running stakes on ice of 13 times the bound still missed in one survey of 17, as the last section says.
 
 **Problem.** Receivers need hours to disprove the speed bound. A stake that was switched off meanwhile left a row that grew by the stated bound. With half the stakes off on ice of 14 m a day and a bound of 3, coverage fell to 0.50.
 
@@ -34,7 +34,7 @@ The office's own copy of such a row still grows by the stated bound.
 In one it ended at once, when the last anchor gave up the bound, though the tracks were still 2.7 m behind. It now fades over eight fixes. With that, 16 of 17 surveys keep `honest`, and the first nine opened 0.01 less on average.
 
 In the other, seed 7, the lag is 3.4 m while the fixes show 2.1, and coverage falls to 0.75 for a few rounds. Counting the lag beyond a metre one and a half times held all of 12 surveys, that one too.
-But it took their open share from 0.82 to 0.68, under the test's own floor, so I left it out. **That miss is open.**
+But it took their open share from 0.82 to 0.68, under the test's own floor, so I left it out. [Moving the regions](a-lag-is-no-chance-error.md) later mended that miss at no cost.
 
 **Tests.** `tests/stake/publish/test_headroom.py`. Its first case was an expected failure.
 
