@@ -15,7 +15,7 @@ from icestake.stake.ledger.disk import reading_id
 from icestake.stake.ports import Reading
 
 sent, send = supervisor._Emulator.sent, Network.send
-answers = {}  # the readings of the latest step that came from another machine, by the code that answers each
+answers = {}  # the readings of the latest step that came from another machine, by the quote that answers each
 
 
 def note_and_pass_on(emulator, acks, messages):
@@ -25,14 +25,15 @@ def note_and_pass_on(emulator, acks, messages):
     for reading in readings:
         if (host := share.host_of[share.row_of[reading.a]]) != share.index and reading.t_s > 600:
             offer, _ = ledger_wire.pack_batch(reading.a, reading.b, ledger_wire.Cargo.OFFER, [reading], 255)
-            answers[ledger_wire.code(offer, reading.a, reading.b)] = host, reading_id(reading)
+            batch = ledger_wire.Batch(ledger_wire.code(offer, reading.a, reading.b), ledger_wire.Cargo.OFFER, [reading])
+            answers[ledger_wire.pack_quote(reading.a, reading.b, batch)] = host, reading_id(reading)
     sent(emulator, acks, messages)
 
 
 def send_and_die(network, host, kind, body=b""):
     send(network, host, kind, body)
-    for code, (asker_host, name) in answers.items():
-        if kind is Kind.FRAMES and host == asker_host and code in body:
+    for quote, (asker_host, name) in answers.items():
+        if kind is Kind.FRAMES and host == asker_host and quote in body:
             print(f"\ndied holding {name}", flush=True)
             os.killpg(0, signal.SIGKILL)
 
