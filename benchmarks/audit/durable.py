@@ -70,6 +70,14 @@ def says_only_lost(stderr: str) -> bool:
     )
 
 
+def doubts_only(stderr: str, hosts: Sequence[int]) -> bool:
+    """Whether all that `readings` objects to is that these hosts fell silent together."""
+    named = re.search(
+        r"may be missing: hosts ([\d, ]+)(?:, \.\.\.)? fell silent together[^\n]*look the same[^;]*$", stderr
+    )
+    return bool(named) and set(map(int, named[1].split(","))) <= set(hosts)
+
+
 def read_rows(path: Path) -> Iterator[tuple[Reading, dict[str, str]]]:
     """Takes off the apostrophe that docs/readings.md puts before an id or key that looks like a formula."""
     with path.open(newline="", encoding="utf-8") as file:

@@ -30,10 +30,17 @@ def judge(
     history: Path | None,
     found: Findings,
     verbs: Sequence[str] = VERBS,
+    copied: Sequence[int] = (),
 ) -> None:
-    """The history must have a success of each of the `verbs`."""
+    """The history must have a success of each of the `verbs`.
+
+    The `copied` hosts were killed together, and their folders are copies. So `readings` may doubt them, and no others.
+    """
     with tempfile.TemporaryDirectory() as folder:
-        if not durable.says_only_lost((export := durable.export(runs, file := Path(folder) / "readings.csv")).stderr):
+        export = durable.export(runs, file := Path(folder) / "readings.csv")
+        if durable.doubts_only(export.stderr, copied):
+            export.returncode = 0
+        if not durable.says_only_lost(export.stderr):
             export.check_returncode()
         listed = {reading for reading, _ in durable.read_rows(file)}
         disks, copies = durable.read_disks(file, found), durable.read_copies(file)

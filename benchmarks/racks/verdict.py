@@ -15,6 +15,7 @@ from benchmarks.audit.truth import Truth
 from benchmarks.racks.load import unite_histories
 from benchmarks.racks.site import ICESTAKE, Site
 from icestake.record.journal import recover_where_possible
+from icestake.world.run_folder import read_run
 
 HOST_FIGURES = "peak_memory_bytes", "worst_lag_wall_s", "skipped_rounds", "frames_late", "packets_lost"
 
@@ -52,7 +53,8 @@ def try_commands(site: Site, found: Findings) -> None:
 def audit(site: Site, found: Findings) -> None:
     """With every folder."""
     present, lost = site.folders()
-    judge(Path(site.plan.scenario), present + lost, site.faults, unite_histories(site), found, ("ask", "submit"))
+    scenario, copied = Path(site.plan.scenario), [read_run(run)["host"] for run in lost if not site.plan.on_loopback]
+    judge(scenario, present + lost, site.faults, unite_histories(site), found, ("ask", "submit"), copied)
 
 
 def _measure_hosts(runs: list[Path], found: Findings) -> None:

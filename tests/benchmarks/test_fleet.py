@@ -5,11 +5,14 @@ import json
 import numpy as np
 import pytest
 
+from benchmarks.audit.durable import doubts_only
 from benchmarks.audit.findings import Findings
 from benchmarks.fleet.figures import ASK, check_order
 from benchmarks.fleet.outages import outages
 from benchmarks.fleet.site import Fleet, FleetPlan
 from icestake.engines.host.addresses import read_listing
+
+TOGETHER = "fell silent together, and may have acknowledged readings; late hosts look the same"
 
 
 def test_a_host_is_off_from_its_machines_last_pulse_until_it_is_launched_again_or_a_spare_begins(tmp_path):
@@ -35,3 +38,16 @@ def test_a_host_is_off_from_its_machines_last_pulse_until_it_is_launched_again_o
 def test_an_answer_may_not_be_older_than_one_that_another_machine_already_had(row, began, breaches):
     check_order(np.array([(0, 7, 1, 1, 2, 600), (1, row, began, began, 4, 540)], ASK), found := Findings())
     assert sum(found.counts.values()) == breaches
+
+
+@pytest.mark.parametrize(
+    ("said", "is_expected"),
+    [
+        (f"hosts 30, 31 {TOGETHER}. If no other folder exists, see --accept-loss\n", True),
+        (f"hosts 29, 30 {TOGETHER}", False),
+        (f"hosts 30, 31 {TOGETHER}; the files named above cannot be read whole", False),
+        ("3 acknowledged readings are on no disk that was read", False),
+    ],
+)
+def test_readings_may_doubt_the_copies_of_a_lost_rack_and_nothing_else(said, is_expected):
+    assert doubts_only(f"Error: confirmed readings may be missing: {said}", [30, 31, 32]) == is_expected
