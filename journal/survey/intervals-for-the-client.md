@@ -55,6 +55,20 @@ The four runs of real stakes (120 or 250 stakes, 20 or 34 days) are those whose 
 
 On seeds 1 to 6, before the two rules on lengths, widths held in 92% and 90%, rates in 93% and 94%, and lengths in 22 of 24 twice. One badly placed crevasse spoils 30 daily rows, so these shares vary with the seeds.
 
+### Again, on fresh seeds
+
+Seeds 571301 to 571305, with 1,000 stakes and 30 days, after faint lines had become `suspected`. No rule was touched for them.
+
+| share that hold; nine in ten errors; median half-width | made-up valley | the Aletsch |
+| --- | --- | --- |
+| daily width, m | 99.5% of 600; 0.28; 0.18 | 94.4% of 570; 0.15; 0.12 |
+| daily rate, m a day | 96.8%; 0.023; 0.013 | 94.9%; 0.016; 0.013 |
+| principal strain rates, a year | 95.1% of 2,452; 0.035; 0.032 | 91.9% of 1,930; 0.015; 0.014 |
+| the same over ten days | 94.2% | 94.7% |
+| length | 7 of 7 | 16 of 18 |
+
+Nine in ten hold for width, rate and strain. But in the valley the widths' errors are four times those of the first table, and only 7 of 20 crevasses got a length, since the others' intervals reach down to no width. I did not trace whether the seeds or the later rules did that.
+
 ## The GeoPackage
 
 Styles are QML in `layer_styles`, and were opened and drawn in QGIS 3.44. It takes a default style's symbols and labels, but then switches the layer's time off, and only "Restore Default" brings that back.

@@ -36,3 +36,19 @@ A stake's gain is not submodular. Three in one hole won 0.59, 0.67 and 0.70 ha, 
 | 7 | 6 | 2.6 | 2.4 | 0.1 |
 
 The advice won more in all seven: 16.0 ha against 0.7, of a forecast of 18.8. In seed 4 both plantings lost ground, and the cause was not traced. These runs last ten hours, not a season. One receiver was advised in them and no gateway, so those two forecasts are not calibrated. Tests check only that such sites go to the right side of a survey.
+
+## Over a season
+
+`python -m benchmarks.survey_work.upkeep --days 120 --stakes 1000 --most 10`, on staged records. Beside the season's own deaths, three patches of twelve stakes die on day 30. On day 40 the dead are written off, and ten stakes are planted.
+The figures are hectares, as the mean of days 60, 80, 100 and 120.
+
+| seed | clear with none | forecast | won by the advice | won by as many at random |
+| --- | --- | --- | --- | --- |
+| 571401 | 148 | 5.1 | 3.4 | -0.9 |
+| 571402 | 133 | 6.9 | 7.7 | 2.6 |
+| 571403 | 129 | 6.8 | 7.4 | 0.9 |
+| 571404 | 133 | 6.5 | 5.7 | 2.0 |
+
+The advice won more in all four: 24.2 ha against 4.5, of a forecast of 25.3. Each variant draws its own ranging noise, which moves the false seams, so a figure is good only to a hectare or two.
+A staged stake is usable as soon as it is planted, so this tests where the holes are, and not whether a stake finds its place there. The runs of ten hours test that.
+New stakes now get a flow that is interpolated between the old ones'. Those runs gave each its nearest neighbour's, which over a season would open a false gap.
