@@ -23,6 +23,7 @@ from icestake.stake.stake import Stake
 from icestake.storage.memory import MemoryDisk
 from icestake.world.builtin import Layout, survey
 from icestake.world.scenario import load_scenario
+from tests.open_bugs.marks import expect_failure
 from tests.stake.net import BOX, ROUND_S, SEED, SHEET, Net
 
 CASES = Path(__file__).parents[1] / "cases"
@@ -127,6 +128,21 @@ def test_a_clock_that_is_a_whole_turn_behind_is_found_out():
     assert [each.now_s for each in keepers] == pytest.approx([TURN_S + timer_s] * 4, abs=5)
 
 
+@pytest.mark.parametrize("lead_s", [-70, 70])
+def test_a_time_that_is_just_within_the_tolerance_slews_to_its_neighbours(lead_s):
+    model = model_of(DataSheet(), BOX, 60.0)
+    keepers = {Timekeeper(model, MemoryDisk("a"), n, DAY_S + lead_s * (n == 0)): lead_s * (n == 0) for n in range(4)}
+    for timer_s in range(0, 7200, 60):
+        for keeper, ahead_s in keepers.items():
+            keeper.wake(DAY_S + ahead_s + timer_s, timer_s, [], [])
+        said = [(each, each.tick, wire.section(wire.TIME, each.call())) for each in keepers]
+        for keeper in keepers:
+            others = [(n, tick, body) for n, (each, tick, body) in enumerate(said) if each is not keeper]
+            keeper.agreeing([Message(n, 0, keeper.now_s, 0, body, False, tick) for n, tick, body in others])
+            assert not keeper.settle()
+    assert np.ptp([each.now_s for each in keepers]) < abs(lead_s) / 2
+
+
 def is_heard_after(delay_s: float) -> bool:
     """A frame is kept from a stake, and played to it so much later, when its sender is gone."""
     net, recorded = Net({"a": 0j, "b": 40 + 0j}, gps=()), []
@@ -215,11 +231,14 @@ def test_a_step_in_the_middle_of_an_election_invents_no_time(tmp_path):
 
 
 @pytest.mark.parametrize("step_s", [-77, 75, 79])
-def test_a_time_at_the_edge_of_the_tolerance_is_drawn_in(tmp_path, step_s):
-    """The first stake has three links, and is still loose. Its nearest neighbour has its place."""
-    report, ids = run(tmp_path, lambda ids: [clock(1250, s := {"ids": ids[1:2]}, step_s=step_s), crash(1200, s)], 50)
-    before_m, after_m = report.scores.reach_m[[19, -1], report.run.scenario.stakes.index[ids[1]]]
-    assert after_m <= 1.25 * before_m < 20
+@pytest.mark.parametrize("nth", [0, 1], ids=["three links", "its neighbour"])
+def test_a_time_at_the_edge_of_the_tolerance_is_drawn_in(request, tmp_path, step_s, nth):
+    report, ids = run(tmp_path, lambda ids: [clock(1250, s := {"ids": [ids[nth]]}, step_s=step_s), crash(1200, s)], 50)
+    before_m, after_m = report.scores.reach_m[[19, -1], report.run.scenario.stakes.index[ids[nth]]]
+    assert after_m <= 1.25 * before_m
+    if nth == 0:
+        expect_failure(request, "a stake on three links is still loose in round 20")
+    assert 1.25 * before_m < 20
 
 
 def test_an_old_disk_does_not_save_up_the_first_hours_lead_in_silence(tmp_path):
