@@ -90,6 +90,7 @@ class Incarnation:
         mark = config.mark if config.mark and config.mark.t_s > self._moved_s else None
         self.anchors = anchors = Anchors(neighbours, outbox, model, first_frame_id, mark)
         anchors.station.mark.demand(config)
+        anchors.beacons.has_restarted = not config.just_planted
         self._failure_detector = FailureDetector(
             neighbours, anchors.beacons, outbox, alarms, disk, model, None if move else now_s
         )

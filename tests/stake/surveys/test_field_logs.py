@@ -2,6 +2,7 @@
 
 import itertools
 from collections import Counter
+from copy import deepcopy
 
 import numpy as np
 import pyarrow.dataset as ds
@@ -94,6 +95,28 @@ def test_a_row_that_is_handed_out_again_to_an_empty_disk_is_stored_once(seed):
         net.run(60)
         assert_one_row_a_link(net)
         net.tamper = lambda name, frames: [frame for frame in frames if rng.random() > 0.3]
+
+
+@pytest.mark.parametrize("seed", range(1, 4))
+def test_a_row_that_is_handed_out_again_to_two_old_disks_is_stored_once(seed):
+    net, rng, row_s = Net(grid(3), replayed=True), np.random.default_rng(seed), 0.0
+
+    def hand_rows(name):
+        stake = net.stakes[name]
+        stake.speak = lambda asked, speak=stake.speak: speak([Logged(50.0, stake.life._now_s - row_s) for _ in asked])
+
+    for name in net.places:
+        hand_rows(name)
+    net.run(60)
+    old, row_s = {name: deepcopy(net.disks[name]) for name in ("0,0", "0,1", "1,0", "1,1", "2,2")}, 3600.0
+    before = {reading for disk in net.run(90).disks.values() for reading in disk}
+    net.tamper = lambda name, frames: [frame for frame in frames if rng.random() > 0.3]
+    for name, disk in old.items():
+        net.disks[name] = disk
+        net.boot(name)
+        hand_rows(name)
+    assert any(reading.t_s > 1800 for reading in before)
+    assert {reading for disk in net.run(120).disks.values() for reading in disk} == before
 
 
 def test_links_that_a_log_keeps_up_do_not_vouch_for_those_that_it_leaves_out(tmp_path):

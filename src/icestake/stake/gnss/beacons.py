@@ -154,7 +154,7 @@ class Beacons:
         self._lined: tuple[bytes, bool] | None = None  # the furthest beacon, and whether the others are in a line
         self.remembered = b""  # from before a restart
         self.own_echo: Track | None = None  # this stake's newest track of an earlier life
-        self.is_echo_proven = False
+        self.is_echo_proven = self.has_restarted = False
         self._first_own_stamp = math.inf  # of this life
         self.thorough = False  # few neighbours: nobody else can be counted on to pass things along
         self.speed_m_per_s = 0.0  # of the fastest GPS stake; noise overrates it, which is the safe side for a region
@@ -560,7 +560,8 @@ class Beacons:
             if self._tick < beacon.back_tick + BACK_ROUNDS:
                 eager, rank = eager + 1, rank + BACK_RANK
             self._outbox.post(wire.BEACONS, beacon.tag, beacon.record(), eager, rank)
-            if beacon.tag == self.own_tag and self.is_late:  # its first may go out before any link can carry it
+            is_short = self.is_late or self.has_restarted  # of bytes, and its first may go out before it has a link
+            if is_short and beacon.tag == self.own_tag:
                 self._outbox.owe(wire.BEACONS, beacon.tag)
 
     def repeat_newest(self) -> None:

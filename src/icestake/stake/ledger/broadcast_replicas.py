@@ -113,7 +113,7 @@ class Spares:
         self._add(readings, relays, RETELLINGS, now_s, is_local=True)
 
     def give_back(self, ends: Set[int], now_s: float) -> None:
-        """These stakes have lost their disks. A field log may hand them each link's newest row again."""
+        """These have restarted, perhaps on old disks. A field log may hand them each link's newest row again."""
         readings = (entry.reading for entry in self.entries if not entry.reading.key)
         newest = {_ends(each): each for each in readings if not ends.isdisjoint(each[:2]) and self._own not in each[:2]}
         self._add(newest.values(), 0, self._means.tries, now_s, is_local=True)

@@ -1,7 +1,7 @@
 """Both ends of a link may be handed one row of a field log. Each dates it by its own clock, and names itself first.
 
-If both have lost their disks, only the stakes around know that the row has a reading. So those give it back, and the
-ends wait for that before they make another. See journal/readings/a-row-that-only-bystanders-knew.md.
+If both come back on old or empty disks, only the stakes around know that the row has a reading. So those give it back,
+and the ends wait for that before they make another. See journal/readings/a-row-that-only-bystanders-knew.md.
 """
 
 from typing import NamedTuple

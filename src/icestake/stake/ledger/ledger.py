@@ -368,9 +368,9 @@ class Ledger:
         return reading.b in self._links and reading in self._links[reading.b].offers.owed
 
     def _given_back_s(self, row: Reading) -> float:
-        """By when bystanders have given back any reading of a field log's row that both its ends have lost."""
+        """By when bystanders have given back any reading of a field log's row that both its ends may have lost."""
         twins, stamps = self.means.twins, (self._stamp, self.senders.stamp_of(row.b))
-        if twins is None or not (all(stamps) and any(map(wire.began_empty, stamps))):
+        if twins is None or not all(stamps):
             return -math.inf
         boots_s = [self._now_s - wire.age_s(each, self._now_s, self._round_s) for each in stamps]
         is_older = row.t_s - twins.apart_s(row.t_s) < min(boots_s) + self._round_s
@@ -453,8 +453,8 @@ class Ledger:
                     self._take_given_back(exchange, records, heard_s)
             if met := {sender for sender, *_, news in self._inbox if news in (News.MET, News.RESTARTED)}:
                 exchange.spares.say_again(self._now_s)
-                if self.means.twins and (emptied := met & self.senders.emptied(self._now_s)):
-                    exchange.spares.give_back(emptied, self._now_s)
+                if self.means.twins and (restarted := met - self.senders.unbroken(self._now_s)):
+                    exchange.spares.give_back(restarted, self._now_s)
             if not exchange.is_stuck:
                 self._commit(exchange)
                 self.overhearer.codes += exchange.take_answered()
