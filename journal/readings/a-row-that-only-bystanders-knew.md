@@ -19,6 +19,8 @@ So the first reading is also on both ends' disks again. A survey without a field
 
 **Cost.** Such a row becomes a reading up to 15 rounds later, which includes the first rows of a host that starts late.
 
-**Left.** A second reading is still made if every stake that has a copy is out of earshot for those 15 rounds, or if both ends come back on old disks. Either also needs a host that hands the row out again.
+**Old disks.** That first covered only empty disks. With five of nine stakes restored to old ones, an independent reader (a model) got twins on three seeds of three. No stake can tell an old disk from a whole one, so both rules now hold after any restart. None of those seeds has a twin (`handed_out_again_to_two_old_disks`).
+
+**Left.** A second reading is still made if every stake that has a copy is out of earshot for those 15 rounds. That also needs a host that hands the row out again.
 
 **Test.** `test_a_row_that_is_handed_out_again_to_an_empty_disk_is_stored_once` now allows no other reading on any disk, and has four seeds.
