@@ -345,3 +345,18 @@ def test_an_older_file_takes_no_listed_crevasse_away_even_after_a_restart(team):
     team.switch_on()
     assert (clear := team.live(3).clear).area and not clear.intersects(BAR)
     assert load(3500.0).contains(BAR)
+
+
+def test_ground_that_comes_and_goes_beside_a_standing_team_is_warned_of_once_and_a_crevasse_at_once(team):
+    team.live(2)
+    for until_s in (0, 1e9) * 4:
+        team.until_s[:, 21] = until_s
+        assert team.live(2).clear.contains(shapely.Point(X + 30, Y)) == bool(until_s)
+    assert len(team.warnings("within 25 m")) == 1
+    bar = Avoided(kind="crevasse", name="1", area=shapely.box(X + 20, Y - 50, X + 40, Y + 50), is_loaded=True)
+    blank_map("trial", team.nothing).model_copy(update={"hazards": [bar]}).save(team.paths["ground"])
+    team.live(2)
+    assert len(team.warnings("a crevasse is within 25 m")) == 1
+    blank_map("trial", team.nothing).save(team.paths["ground"])
+    team.live(32)
+    assert "Ended" in team.said[-1]

@@ -1,5 +1,7 @@
 """The office's clear ground rests on word of a bounded age, and what would bar it travels at once."""
 
+import shutil
+
 import numpy as np
 import pytest
 import shapely
@@ -120,32 +122,51 @@ def test_the_office_bars_a_gap_within_the_hour_though_its_news_is_held_up(tmp_pa
     assert route(run / "office", 1, 6.5) == 1
 
 
-def test_all_links_of_a_stake_are_closed_from_its_alarms_bit_until_the_details_come(tmp_path):
+@pytest.fixture(scope="module")
+def calm_office(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("calm")
+    scenario = load_scenario(grid(folder, 8, 4, (0, 4, 7, 24, 28, 31), [8], duration_s=2 * HOUR_S))
+    run_sim(scenario, folder / "run", 1)
+    return scenario, folder / "run" / "office"
+
+
+def after_parcel(scenario, office, parcel):
+    intake = Intake({address("s13"): "s13"}, (), scenario.by_number)
+    intake.add_parcels(spool.Label.of(stake_configs(scenario, np.array([13]))[0]), [Arrival(2.0 * HOUR_S, parcel)])
+    with adding(office) as tables:
+        for name, rows in intake.tables().items():
+            tables.add(name, rows)
+    return Survey([office]).at(2 * HOUR_S)
+
+
+def test_all_links_of_a_stake_are_closed_from_its_alarms_bit_until_the_details_come(calm_office, tmp_path):
     """A gap may cross any of them, further out than the ground of the stake itself."""
-    scenario = load_scenario(grid(tmp_path, 8, 4, (0, 4, 7, 24, 28, 31), [8], duration_s=2 * HOUR_S))
-    run_sim(scenario, tmp_path / "run", 1)
-    office, xy = tmp_path / "run" / "office", scenario.stakes.xy
+    scenario, office = calm_office[0], shutil.copytree(calm_office[1], tmp_path / "office")
+    xy, told = scenario.stakes.xy, stake_configs(scenario, np.array([13]))[0]
     links = [shapely.LineString(xy[[13, row]]) for row in np.flatnonzero(np.hypot(*(xy - xy[13]).T) < 80) if row != 13]
-    middles = shapely.centroid(links)
-
-    def add(parcel):
-        intake = Intake({address("s13"): "s13"}, (), scenario.by_number)
-        intake.add_parcels(label, [Arrival(2.0 * HOUR_S, parcel)])
-        with adding(office) as tables:
-            for name, rows in intake.tables().items():
-                tables.add(name, rows)
-        return Survey([office]).at(2 * HOUR_S)
-
-    label, calm = spool.Label.of(told := stake_configs(scenario, np.array([13]))[0]), Survey([office]).at(2 * HOUR_S)
+    middles, calm = shapely.centroid(links), Survey([office]).at(2 * HOUR_S)
     assert shapely.contains(calm.ground().clear, middles).all()
     flare = words.pack(words.Swept(2 * HOUR_S - 60, False, {Label(7104, True): 1 << told.number}))
-    clear = add(flare).ground().clear
+    clear = after_parcel(scenario, office, flare).ground().clear
     assert clear.contains(shapely.Point(xy[9])) and not shapely.dwithin(clear, middles, 25).any()
-    (x, y), model = calm.places[13], label.model
+    (x, y), model = calm.places[13], spool.Label.of(told).model
     estimate = ESTIMATE._replace(x=x, y=y, region=(Ellipse(x, y, 2.0, 2.0, 0.0),))
-    details = standings.rounded(2 * HOUR_S - 30, estimate, model)
-    after = add(standings.pack(details, address("s13"), told.number, model, 255)[0])
-    assert shapely.contains(after.ground().clear, middles).all()
+    details = standings.pack(
+        standings.rounded(2 * HOUR_S - 30, estimate, model), address("s13"), told.number, model, 99
+    )
+    assert shapely.contains(after_parcel(scenario, office, details[0]).ground().clear, middles).all()
+
+
+def test_a_link_is_closed_while_both_its_ends_have_news_that_is_no_alarm(calm_office, tmp_path):
+    """That is all that a step in one link shows of itself, until a standing comes."""
+    scenario, office = calm_office[0], shutil.copytree(calm_office[1], tmp_path / "office")
+    apart_m = np.hypot(*((xy := scenario.stakes.xy) - xy[13]).T)
+    ends = [13, int(np.where(apart_m < 88, apart_m, 0).argmax())]
+    bits, middle = sum(1 << each for each in scenario.stakes.numbers[ends].tolist()), shapely.Point(xy[ends].mean(0))
+    assert Survey([office]).at(2 * HOUR_S).ground().clear.contains(middle)
+    swept = words.pack(words.Swept(2 * HOUR_S - 1, True, {Label(7168): bits}))
+    clear = after_parcel(scenario, office, swept).ground().clear
+    assert clear.contains(shapely.Point(xy[9])) and not clear.dwithin(middle, 25)
 
 
 def test_the_office_has_the_readings_that_would_show_a_steady_crevasse_within_three_hours(tmp_path):

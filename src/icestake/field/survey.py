@@ -705,7 +705,10 @@ class Moment:
             lanes = pockets(shapely.union_all([listed, _united(bars)]), xy, survey.range_m)
             bars += [bar._replace(shows_a_gap=False) for bar in bars_over(lanes, links, self.places)]
         if survey.news:
-            bars += awaited_bars(*survey.news.stepped(min(t_s, survey.present_s)), self._trail, False)
+            then_s, pairs = min(t_s, survey.present_s), self._planned_links
+            bars += awaited_bars(*survey.news.stepped(then_s), self._trail, False)
+            both_s = survey.news.outdated_s(then_s)[pairs].min(axis=1)  # a step in one link is news to its two ends
+            bars += awaited_bars(pairs, both_s, self._trail, False)
         return bars + self.forgotten + self._unchecked_bars
 
     @cached_property

@@ -31,7 +31,7 @@ from icestake.field.map.page import write_ground_page
 from icestake.field.survey import time_text
 from icestake.field.team_way import OFF_M, TeamWay
 from icestake.fleet.outlook import advice
-from icestake.fleet.proximity import RouteWatch, has_closed_near, nearby
+from icestake.fleet.proximity import Lapses, RouteWatch, has_closed_near, nearby
 from icestake.fleet.saved_bars import KEPT_ROUNDS, SavedBars
 from icestake.fleet.timekeeper import Timekeeper
 from icestake.stake.hazard_map.handheld import MOST_RADIUS_M, RADIUS_M, Handheld, Waiting
@@ -45,6 +45,7 @@ WAKES = 4  # in a round, since the words for the nearest ground last under two
 PAGE_EVERY_S = 10.0  # an open page reloads itself after every wake, but no more often than this
 HELD_ROUNDS = 4  # what has waited so long in a port is of no use
 UNANSWERED_ROUNDS = 6
+LAPSED_ROUNDS = 30  # see journal/handhelds/a-newcomers-first-handheld.md
 LISTED_S = 2 * DAY_S  # an office needs so long to list a slow crevasse
 CAMP_S, CAMP_M = 7200.0, 100.0  # a handheld that moves so little in that time is draining stakes for nothing
 AREA_CHANGE = 0.25  # of the clear ground, that is worth another line
@@ -145,6 +146,7 @@ class Console:
         self._stood = self._at, clock.timer_s()  # where it has been since when
         self._fix: Fix | None = None
         self._ground, self._woke_s, self._polled_s = blank.ground(), -math.inf, clock.timer_s()
+        self._lapses, self._warned_of = Lapses(LAPSED_ROUNDS * self._told.round_s), self._ground
         self._time = Timekeeper(config, receiver.freshness.most_lag_s)
 
     def live(self) -> None:
@@ -190,7 +192,7 @@ class Console:
         x0, y0, x1, y1 = self._told.box
         if fixes := [fix for fix in self._receiver.take_fixes() if x0 <= fix.x <= x1 and y0 <= fix.y <= y1]:
             self._fix, self._at = fixes[-1], (fixes[-1].x, fixes[-1].y)
-            self._warn("place", *nearby(self._ground, *self._at))
+            self._warn("place", *nearby(self._warned_of, *self._at))
         elif self._fix_age_s > (self._receiver.freshness.most_lag_s if self._receiver.problem == BEHIND else NO_FIX_S):
             why = self._receiver.port.problem or self._receiver.problem or "it has fallen silent"
             self._warn("place", _NO_FIX, f": {why}")
@@ -334,8 +336,11 @@ class Console:
         )
         self._warn("unproven", UNPROVEN.removesuffix(".").replace("These", "these", 1) * saved.is_unproven)
         self._warn("route", *self._route.problem(ground), is_new=self._route.is_newly_cut)
-        if not self._is_lost and has_closed_near(before, ground, *self._at):
-            self._warn("place", *nearby(ground, *self._at), is_new=True)
+        if is_sure:
+            self._lapses.note(before, ground, *self._at)
+        before, self._warned_of = self._warned_of, self._lapses.without(ground)
+        if not self._is_lost and has_closed_near(before, self._warned_of, *self._at):
+            self._warn("place", *nearby(self._warned_of, *self._at), is_new=True)
 
     def _advise(self, saved: HandheldMap, ground: Ground, is_sure: bool) -> tuple[object, str]:
         if not self._route.way:

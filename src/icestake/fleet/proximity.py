@@ -5,6 +5,7 @@ import math
 from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterable, Iterator
+from dataclasses import replace
 from pathlib import Path
 
 import shapely
@@ -20,6 +21,7 @@ WARNINGS_M = (10.0, 25.0, 50.0)  # the warning changes at each: 1, 2.5 and 5 s a
 _SLIVER_M = 0.001  # wider than what rounding leaves between two shapes that share an edge
 _NEW_M = 1.0  # bars creep outwards by far less in a round
 _SOON_M = 250.0  # along a route. Further on, uncertain ground may yet be vouched for
+_STANDING_M = 10.0  # a handheld that stays so near one place is not driving
 _PLACES_NAMED = 5
 _UNCERTAIN = "uncertain ground"
 _POINTS = ("east", "north-east", "north", "north-west", "west", "south-west", "south", "south-east")
@@ -63,6 +65,28 @@ def has_closed_near(before: Ground, now: Ground, x: float, y: float) -> bool:
     """Whether ground within `WARNINGS_M` has ceased to be clear. The words of a warning need not change with that."""
     near = shapely.Point(x, y).buffer(WARNINGS_M[-1] * now.map_scale)
     return not ((before.clear & near) - now.clear).buffer(-_NEW_M / 2).is_empty
+
+
+class Lapses:
+    """Ground that has lately closed round a standing handheld. It is warned of once, though its words come and go."""
+
+    def __init__(self, held_s: float) -> None:
+        self._held_s, self._at = held_s, (math.inf, math.inf)
+        self._lapsed: list[tuple[float, shapely.Geometry]] = []
+
+    def note(self, before: Ground, now: Ground, x: float, y: float) -> None:
+        is_standing = math.dist((x, y), self._at) <= _STANDING_M
+        self._at = self._at if is_standing else (x, y)
+        self._lapsed = [each for each in self._lapsed if is_standing and 0 <= now.t_s - each[0] < self._held_s]
+        near = shapely.Point(x, y).buffer((WARNINGS_M[-1] + 2 * _STANDING_M) * now.map_scale)
+        if lapsed := polygons_of((before.vouched & near) - now.vouched).tolist():
+            self._lapsed.append((now.t_s, shapely.MultiPolygon(lapsed)))
+
+    def without(self, ground: Ground) -> Ground:
+        """The ground to warn by, which is never more than the map's."""
+        if not self._lapsed:
+            return ground
+        return replace(ground, vouched=ground.vouched - shapely.union_all([area for _, area in self._lapsed]))
 
 
 def _barred(ground: Ground, shape: shapely.Geometry) -> Iterator[tuple[str, shapely.Geometry]]:

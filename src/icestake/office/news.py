@@ -74,6 +74,13 @@ class News:
         partial_s = np.where(newest_s > told_s, newest_s, -np.inf)
         return np.maximum(self._latest(stake[is_untold], bits.t_s[is_untold]), partial_s)
 
+    def outdated_s(self, t_s: float) -> np.ndarray:
+        """For each stake, when a bit last named a standing that has yet to come whole. Or minus infinity."""
+        rows = np.arange(np.searchsorted(self._t_s, t_s, side="right"))
+        whole, (bits, stake) = rows[self._is_complete[rows]], self._bits(rows, t_s)
+        is_later = bits.since_s > self._latest(self._stake[whole], self._t_s[whole])[stake]
+        return self._latest(stake[is_later], bits.t_s[is_later])
+
     def stepped(self, t_s: float) -> tuple[np.ndarray, np.ndarray]:
         """The ends of each link that a stake's newest standing names, while that is not whole; and the step's time."""
         rows = self._newest(np.arange(np.searchsorted(self._t_s, t_s, side="right")))
