@@ -14,6 +14,8 @@ The one way out is to close the ground in both. That is `needs_office`, and it l
 | The gateway floods the office's bars | It would shorten that wait while the uplink works, but cannot end it. Not built. |
 | Stakes doubt smaller changes | At 0.3 m they doubt a third of sound, rough ice by day 10, and still leave 1 of 320 single gaps of 0.5 m partly clear. That is `needs_office` by degrees. |
 
+I first listed this among the limits of any design. A second reader (a model) refused that, since closing the ground is a design, and needing no office is a decision. So it stays a known issue.
+
 **What does hold.** A handheld shows no ground that the newest file which it has had bars, and one without a file keeps the radio's promise of 0.5 m.
 The first was not quite so: copying an older file, or the one from `provision`, over a newer one took its bars away without a word. The handheld now keeps them, across restarts too, and warns. That closes no ground which the newest file leaves open, unless the older one barred it.
 

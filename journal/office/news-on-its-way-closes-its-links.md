@@ -29,6 +29,7 @@ What would win the ground back is details that come sooner, or a label that says
 
 **What failed.** I first closed all links for a standing that lacked any reading. One stake's faint, false step then cut a strip of four rows for as long as its readings were lost.
 
-**Left.** A step in a single link moves the labels of both its ends, but tells of no alarm. Until either standing comes, only their two discs are closed.
+**A step in a single link** moves the labels of both its ends, but tells of no alarm. I had left that to their two discs, and a second reader (a model) found 5 m of a link of 87 m clear between them.
+The office now also bars any link whose two ends both name a standing that has yet to come. That changed none of the 15 maps' shares.
 
-**Tests.** `test_all_links_of_a_stake_are_closed_from_its_alarms_bit_until_the_details_come`, and `test_news_is_of_any_link_until_all_its_items_have_come_and_then_of_those_that_they_name`.
+**Tests.** `test_all_links_of_a_stake_are_closed_from_its_alarms_bit_until_the_details_come`, `test_a_link_is_closed_while_both_its_ends_have_news_that_is_no_alarm` and `test_news_is_of_any_link_until_all_its_items_have_come_and_then_of_those_that_they_name`.
