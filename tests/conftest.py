@@ -4,6 +4,9 @@ import os
 import signal
 import subprocess
 import sys
+import tomllib
+from collections import defaultdict
+from pathlib import Path
 
 import pytest
 from hypothesis import HealthCheck, settings
@@ -21,7 +24,7 @@ settings.load_profile("steady")
 
 pytest_plugins = ["pytester", "tests.rates"]
 
-LONGEST = "test_defences.py", "test_unseen_motion.py", "test_recovery_misses.py", "test_crowd_spin.py"
+LONGEST_S = tomllib.loads(Path(__file__).with_name("longest.toml").read_text())
 
 
 @pytest.hookimpl(tryfirst=True)
@@ -37,9 +40,23 @@ def pytest_sessionstart(session):
 
 
 def pytest_collection_modifyitems(config, items):
-    """Each worker gets an equal slice. The tests of minutes go near the slices' starts, or the run ends on one core."""
-    workers = getattr(config, "workerinput", {}).get("workercount", 1)
-    longest, size = [item for item in items if item.path.name in LONGEST], len(items)
-    items[:] = [item for item in items if item not in longest]
-    for number, item in enumerate(longest):
-        items.insert(number * workers // len(longest) * size // workers, item)
+    """Each worker gets an equal slice. The longest tests are dealt to their starts, or the run ends on one core.
+
+    A file that is listed stays together, since its tests share a slow fixture.
+    """
+    if not (workers := getattr(config, "workerinput", {}).get("workercount")):
+        return
+    longest, rest = defaultdict(list), []
+    for item in items:
+        name = next((each for each in (item.nodeid, item.nodeid.partition("::")[0]) if each in LONGEST_S), None)
+        (longest[name] if name else rest).append(item)
+    starts, loads_s = [[] for _ in range(workers)], [0] * workers
+    for name in sorted(longest, key=LONGEST_S.get, reverse=True):
+        worker = loads_s.index(min(loads_s))
+        starts[worker] += longest[name]
+        loads_s[worker] += LONGEST_S[name]
+    size, items[:] = len(items), []
+    for worker, start in enumerate(starts):
+        count = max((size - len(items)) // (workers - worker) - len(start), 0)  # as xdist cuts them
+        items += start + rest[:count]
+        del rest[:count]

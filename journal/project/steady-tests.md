@@ -50,9 +50,8 @@ times: all were covered, and the slowest was usable again well within the test's
 Afterwards, those 143 tests passed in 10 runs of 10, with 6 to 10 workers on two to four busy cores. The handheld's passed 24 more,
 with 66% to 75% of each host's ground, and the dozen 36. That is too few to show a rate of one in a hundred.
 
-**What is left.** Hosts that get a tenth of a core skipped three rounds in four, and their handheld held 8% and 20% of the ground.
-The test now runs at half that pace, but no test of a wall clock can pass on any machine. A stall of seconds can still fail the
-clients' tests, which give a host 2 s to name a cause.
+**What was left.** Hosts that get a tenth of a core skipped three rounds in four, and their handheld held 8% and 20% of the ground.
+A stall of seconds could still fail the clients' tests, which gave a host 2 s to name a cause. Both were settled by [clocks that wait](clocks-that-wait.md).
 
 ## Tests that an audit found weakened
 

@@ -94,7 +94,6 @@ def test_traffic_returns_to_calm_once_a_six_hour_storm_is_repaired(tmp_path, kin
     assert later.met, later
 
 
-@pytest.mark.timeout(3600)  # four long runs, which a busy machine can stretch past the usual limit for a hang
 def test_a_storm_leaves_far_stakes_and_later_traffic_undisturbed(tmp_path):
     """The three forms differ only in their faults, so one calm run serves them all. All four run side by side."""
     scenarios = {name: load_scenario(f"{name}-small") for name in ("storm", "storm-partition", "storm-split")}
