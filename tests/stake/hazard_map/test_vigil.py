@@ -4,7 +4,6 @@ import pytest
 
 from icestake.field.survey import Survey
 from icestake.record.check import check_runs
-from tests.open_bugs.marks import expect_failure
 from tests.rates import must
 from tests.stake.hazard_map.test_cracks import HOUR_S, LINE, Glacier, crash, move
 
@@ -29,7 +28,7 @@ def no_fixes(from_h):
     ],
     ids=["clocks an hour ahead", "batteries and collisions", "after a restart of all"],
 )
-def test_a_gap_raises_its_alarm_before_the_first_fix_and_is_barred_after_it(tmp_path, request, faults, keys):
+def test_a_gap_raises_its_alarm_before_the_first_fix_and_is_barred_after_it(tmp_path, faults, keys):
     glacier = Glacier(tmp_path, 2.7, [*faults, move([3, 0], hour=1.2)], **keys)
     must(glacier.standing and glacier.raised[0]["t_s"] < FIXES_S, "an alarm comes before the first fix")
     is_across = all((each["stake"] in glacier.west) != (each["about"] in glacier.west) for each in glacier.raised)
@@ -42,8 +41,6 @@ def test_a_gap_raises_its_alarm_before_the_first_fix_and_is_barred_after_it(tmp_
     is_dated = all(FIXES_S <= row["first_s"] <= row["last_s"] <= row["t_s"] + 10 for row in acks)
     must(acks and is_dated, "no reading is dated before the first fix")
     assert clear.area > 0
-    if "power" in keys:
-        expect_failure(request, "sleeping radios take their first readings slowly")
     assert clear.area > 10_000
 
 
