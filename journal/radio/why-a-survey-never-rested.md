@@ -83,3 +83,19 @@ A gateway takes in 100 to 300 standings an hour, through six to twelve neighbour
 Receivers' lasting error is 2 m of a region's 3.3 m of reach, which sets how long a storm's stakes stay usable. Nothing here changes that, nor the 17 rounds to a first place, so the open share has hardly moved.
 
 **Tests:** `tests/stake/radio/test_rest.py`, and the last of `tests/stake/hazard_map/test_unknown_stakes.py`.
+
+## Seeded tests that got worse
+
+These counts are with all of this release's last changes to the stake, not only those above. None excuses a broken promise other than `recovery`, or an unsafe map. Each is now `known_misses`, which records a loss and mends nothing.
+
+| test | misses on 0.10.0 | before these changes | now | cause |
+| --- | --- | --- | --- | --- |
+| `the_survey_recovers_in_time` | 3 of 8 | 1 | **8** | Radios that all come right pass for a block's slip. Reach is 4.3 m, not 2.5. |
+| `small frames and budget` | 3 of 8 | 0 | 4 | Not traced. |
+| `tight_net_is_back_within_25_rounds` | 0 of 4 | up to 2 | 4 | Not traced. |
+| `tight_net_maps_and_comes_back` | 2 of 8 | up to 2 | 3 | Not traced. |
+| `halves_that_slid` | 2 of 4 | 3 | 4 | Over eight draws it is 7 against 6 before, so perhaps luck. |
+| `a_listener_of_a_crowd` | 3 of 8 | up to 4 | 6 | Only its trigger is missed. Not traced. |
+| `random_faults_break_no_promise[1]` | 0 of 4 | not run | 1 | `recovery`, by 6 cm. |
+
+A late first fix on batteries now opens its ground in time in four draws of four, so that mark is gone.
