@@ -41,8 +41,9 @@ The item was not timed or weighed: it is about nine bytes in a wiped stake's sta
 
 An independent tester (a model) sent 24 of 48 stakes back to their disks of round 20, and opened a gap of 3 m among them while they were off. The office showed it as clear, and `route` crossed it.
 Those copies were taken just as the first readings were made. So the stakes had lost their past, but none had an empty disk. I asked what the disk held, when the question is which links began again.
+The tester then showed it on handhelds too, with later copies: it is enough that the links across the gap are younger than they are.
 
-| rule | the tester's run |
+| rule | the tester's first run |
 | --- | --- |
 | The word that a stake is new holds for only ten minutes. | 11 of the 24 then name a wipe. The other 13 presumably had a reading or two, and the route still crosses. |
 | That, and any restart is a possible wipe, which the links' first readings then settle. | No route. |
