@@ -61,6 +61,9 @@ Two more rules came from cases that these missed.
 - **Behind a pause** one receiver ran on, and its fellow and the rim were off. The test then missed by one round. A lone step that arrives over 15 rounds late is now seconded by the stake that gets it, unless that has restarted. The test's coverage is back in round 94, where it was 101.
 - **A slip along the rim** breaks only one link of each stake, so five receivers of three surveys were still named. One link now counts beside two receivers, and none of four surveys names any.
 
+**Two false slips.** One fix that was 12 m off, averaged with two sound ones, passed for a step of 4 m. Four such receivers closed a survey for 50 rounds. The fixes on each side of a step must now agree.
+Radios that all come right at once step every link, and that still passes for a slip. Regions are then too wide for two hours.
+
 ### On fresh seeds
 
 These are seeds 21 to 23. The code from before is 3fbb0840, so it also lacks other changes to the radio.

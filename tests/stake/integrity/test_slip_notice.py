@@ -79,6 +79,14 @@ def test_sound_fixes_seldom_step_and_a_slip_shows_once_within_three(model):
     assert np.count_nonzero(found[2000:]) == 1 and abs(sum(found[2000:2003]) - 2.5) < 1.5
 
 
+@pytest.mark.parametrize("wild", [0, 5])
+def test_one_wild_fix_among_sound_ones_is_no_short_step(model, wild):
+    steps = Steps(model)
+    for number in range(12):
+        steps.take(Fix(600.0 * number, 12.0 * (number == wild), 0.0), 0.0, model.bound_m_per_s)
+        assert not 0 < abs(steps.pop()) < 5
+
+
 def test_a_block_that_slips_with_its_receivers_is_covered_once_its_rim_is_ranged_and_none_is_blamed(tmp_path):
     plot = Plot(6, 4, lambda z: 0.5 + 0 * z, receivers=6)
     slip = plot.fault("move", 61, 0, plot.select(plot.places.real > 0), by_m=[2.5, 0])

@@ -39,6 +39,9 @@ class Steps:
         clearest, kept = DEVIATIONS, 0
         for count in range(1, min(AFTER, len(fixes) - FEWEST_BEFORE) + 1):
             before, after = fixes[-count - BEFORE : -count], fixes[-count:]
+            most_m = DEVIATIONS * math.sqrt(variance + self._slow_m2)
+            if max(_strayed_m(each, bound_m_per_s) for each in (before, after)) > most_m:
+                continue  # the mean of a long jump and sound fixes would pass for a short step
             (then_s, was), (now_s, place) = _mean(before), _mean(after)
             renewed_m2 = -2.0 * math.expm1(-abs(now_s - then_s) / self._gps.correlation_s) * self._slow_m2
             sigma_m = math.sqrt(variance * (1.0 / len(before) + 1.0 / count) + renewed_m2)
@@ -50,3 +53,9 @@ class Steps:
 
 def _mean(fixes: list[Fix]) -> tuple[float, complex]:
     return sum(each.t_s for each in fixes) / len(fixes), sum(complex(each.x, each.y) for each in fixes) / len(fixes)
+
+
+def _strayed_m(fixes: list[Fix], bound_m_per_s: float) -> float:
+    """How far the furthest is from their mean, beyond any move of the ice."""
+    t_s, place = _mean(fixes)
+    return max(abs(complex(each.x, each.y) - place) - bound_m_per_s * abs(each.t_s - t_s) for each in fixes)
