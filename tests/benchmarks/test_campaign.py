@@ -11,7 +11,6 @@ from benchmarks.instrument_faults import WIDE_SEEDS
 from benchmarks.trial import run_trial
 from icestake.world.builtin import Layout, Survey, survey
 from icestake.world.scenario import load_scenario
-from tests.open_bugs.marks import may_miss_recovery
 from tests.rates import must
 
 STAKES = 120
@@ -25,11 +24,9 @@ def test_random_faults_break_no_promise(seed):
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3, WIDE_SEEDS + 1, WIDE_SEEDS + 2, WIDE_SEEDS + 3])
-def test_random_faults_of_instruments_too_break_no_promise(request, seed):
+def test_random_faults_of_instruments_too_break_no_promise(seed):
     trial = run_seed(seed, STAKES)
     must(set(trial.broken) <= {"recovery"}, f"only recovery is missed: {trial.breaches()}")
-    if seed == WIDE_SEEDS + 3:  # in four draws of four
-        may_miss_recovery(request, trial.broken)
     assert not trial.broken, f"{trial.breaches()}\nreplay: {replay_command(seed, STAKES)}"
 
 
