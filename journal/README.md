@@ -5,31 +5,34 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 
 ## Key decisions
 
-- [The main job and its target](project/main-job.md)
-- [The floors of the open share](project/the-floors-of-the-open-share.md)
-- [Textbook NBP is not enough](localization/textbook-nbp-is-not-enough.md)
-- [Aligned particles, against reweighted BP and covariance intersection](localization/aligned-particles-against-reweighting-and-intersection.md)
-- [What a belief is on air: particles against Gaussians, per bit](localization/particles-against-gaussians-per-bit.md)
-- [Cold start: local frames, against path distances](localization/local-frames-against-path-distances.md)
-- [One log-odds for mirrors](localization/mirror-log-odds.md)
-- [One error model in place of 28 rules](localization/one-error-model.md)
-- [Count each doubt once](localization/each-doubt-once.md)
-- [Slack in a silence](faults/slack-in-a-silence.md)
-- [A first map waits for word, in a survey of any size](receivers/a-first-map-waits-for-word.md)
-- [Ground stayed clear until a detector recognised a crevasse](crevasses/close-on-evidence.md)
-- [Clear ground is a lease](handhelds/clear-ground-is-a-lease.md)
-- [One schedule for turns, a low gear and sleep](engines/one-schedule.md)
-- [The receiver acknowledges](readings/who-acknowledges.md)
-- [One key, one reading, with no coordinator](hosts/keys-across-hosts.md)
-- [Readings were repaired by a path for each pair of stores](hosts/one-reconciliation.md)
-- [Gateways: getting what stakes know to an office](office/gateways.md)
-- [What a stake's process costs](engines/stake-processes.md)
-- [Limits of any design, and what holds in their place](project/limits-of-any-design.md)
+These twenty shaped today's design. Read them in this order.
+
+- [The main job and its target](project/main-job.md). The open share is the one number, and counts only if every promise holds.
+- [Textbook NBP is not enough](localization/textbook-nbp-is-not-enough.md). Belief propagation cannot start from a few receivers, so geometry goes first.
+- [Cold start: local frames, against path distances](localization/local-frames-against-path-distances.md). A first place comes from chained local maps.
+- [Aligned particles, against reweighted BP and covariance intersection](localization/aligned-particles-against-reweighting-and-intersection.md). Particles share noise, so loops add no confidence.
+- [A floating mesh, and how hard to push it](localization/floating-mesh-and-momentum.md). The mesh holds only the shape, so ice that drifts evenly costs no messages.
+- [One log-odds for mirrors](localization/mirror-log-odds.md). Evidence for one side travels under its source's name, and counts once.
+- [One error model in place of 28 rules](localization/one-error-model.md). A region is a sum of named errors.
+- [Slack in a silence](faults/slack-in-a-silence.md). A silent region uses up its margin before it grows.
+- [A mark checks each receiver](receivers/marks.md). The crew's own fix is the one witness that receivers do not share.
+- [Only a stake's own ranges or fixes restart it](faults/only-its-own-ranges-restart-a-stake.md). A neighbour's word can close ground, but is never evidence.
+- [One table of priorities shares the bytes](radio/one-table-of-priorities.md). One scheduler spends all bytes, and each service has a guaranteed share.
+- [A closed backbone](radio/a-closed-backbone.md). In a crowd, only a few stakes speak for the rest.
+- [Radios that sleep](engines/radios-that-sleep.md). Neighbours share short windows in which to listen.
+- [Ground stayed clear until a detector recognised a crevasse](crevasses/close-on-evidence.md). Ground closes before a crevasse is recognised.
+- [Bookings and sweeps](handhelds/bookings-and-sweeps.md). A handheld shows only fresh good news, so silence closes ground.
+- [The office hears by sweeps](office/the-sweep.md). Words merge on their way to a gateway, and only changes travel whole.
+- [The receiver acknowledges](readings/who-acknowledges.md). A reading counts once it is on two disks.
+- [One key, one reading, with no coordinator](hosts/keys-across-hosts.md). Most of five machines grant each key.
+- [A table of cases, and rates for the tests that luck decides](project/a-table-of-cases-and-rates.md). Tests judge the record, and luck is held to a rate.
+- [Limits of any design, and what holds in their place](project/limits-of-any-design.md). A harm is a bug unless no design could avoid it.
 
 ## Targets, structure and testing
 
 - [A table of cases, and rates for the tests that luck decides](project/a-table-of-cases-and-rates.md)
 - [A test judged a handheld while its hosts stopped](project/a-test-judged-a-handheld-while-its-hosts-stopped.md)
+- [Clocks that wait](project/clocks-that-wait.md)
 - [Five tests that two redraws broke](project/what-a-partial-list-redrew.md)
 - [Four tests that the redraw of format 8 left failing](project/what-format-8-redrew.md)
 - [Limits of any design, and what holds in their place](project/limits-of-any-design.md)
@@ -129,6 +132,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A group that is moved with silent receivers](receivers/moved-with-silent-receivers.md)
 - [A halt outruns its claim](receivers/a-halt-outruns-its-claim.md)
 - [A kink between receivers](receivers/a-kink-between-receivers.md)
+- [A late receiver's beacon starved](receivers/a-late-receivers-beacon-starved.md)
 - [A mark checks each receiver](receivers/marks.md)
 - [A new fleet uses no receiver that a mark has never proven](receivers/a-new-fleet-uses-no-unmarked-receiver.md)
 - [A receiver needs a witness](receivers/a-receiver-needs-a-witness.md)
@@ -178,6 +182,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A flood of bars silenced the stakes that carried it](faults/a-flood-of-bars-silenced-stakes.md)
 - [A group carried out of earshot](faults/a-group-carried-out-of-earshot.md)
 - [A heading that was measured elsewhere](faults/a-borrowed-heading.md)
+- [A lag is no chance error](faults/a-lag-is-no-chance-error.md)
 - [A last row on ice that is too fast](faults/a-last-row-on-fast-ice.md)
 - [A lean in a silence](faults/a-lean-in-a-silence.md)
 - [A move between two askings of a log](faults/a-move-between-a-logs-askings.md)
@@ -281,6 +286,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Two swapped counts silenced a stake](radio/swapped-counts-silenced-a-stake.md)
 - [When a belief is worth sending](radio/censoring-rules.md)
 - [Where a real radio loses ground](radio/where-a-real-radio-loses-ground.md)
+- [Why a survey on a real radio never rested](radio/why-a-survey-never-rested.md)
 - [With hourly rounds, turns only moved earlier](radio/turns-piled-up-in-long-rounds.md)
 
 ## Clocks
@@ -319,6 +325,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A dead stake's readings had one copy for 22 hours](readings/a-dead-stakes-readings-had-one-copy.md)
 - [A dense crowd on a slow channel lost readings to old disks and a wipe](readings/old-disks-on-a-slow-channel.md)
 - [A disk's slots had no checksum](readings/slots-had-no-checksum.md)
+- [A field log's row had a reading that only bystanders knew](readings/a-row-that-only-bystanders-knew.md)
 - [A fleet was provisioned though it could take no readings](readings/rounds-too-short-for-readings.md)
 - [A hub could not refuse](readings/hubs-could-not-refuse.md)
 - [A keeper vouched for a failed sync, and an unreadable sector was never set aside](readings/failed-syncs-and-unreadable-sectors.md)
@@ -364,6 +371,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Spares stopped at 25 hops, and in a single file after seven](readings/spares-died-in-a-single-file.md)
 - [SQLite, not locked, rather than a plain log](readings/sqlite-or-a-log.md)
 - [Submissions took all the air](readings/submissions-took-all-the-air.md)
+- [The answer quotes the offer, and a reading is acknowledged as that goes out](readings/the-answer-quotes-the-offer.md)
 - [The receiver acknowledges](readings/who-acknowledges.md)
 - [Timed-out submissions filled a stake](readings/timed-out-submissions.md)
 
@@ -429,6 +437,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A restart without its disks forgot where they were](hosts/a-mistyped-data-folder.md)
 - [A restarted host revived flat stakes](hosts/flat-stakes-were-revived.md)
 - [A second stall starved some slots](hosts/a-second-stall-starved-some-slots.md)
+- [A slow load looked like a late launch](hosts/a-slow-load-looked-like-a-late-launch.md)
 - [A submission that was called saved was dropped](hosts/a-saved-submission-was-dropped.md)
 - [A submission was confirmed on too few copies](hosts/submissions-on-too-few-copies.md)
 - [A waiting `retire` undid a replacement](hosts/a-waiting-retire-undid-a-replacement.md)
@@ -478,9 +487,11 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Rebooted homes vouched for each other, and a dead host could not be given up](hosts/retiring-hosts.md)
 - [Recorded packets and frames were taken again](hosts/recorded-packets.md)
 - [Refusals whose outcome was open](hosts/refusals-whose-outcome-was-open.md)
+- [Relayed repeats crowded out a late host's gossip](hosts/relayed-repeats-crowded-out-the-gossip.md)
 - [Retired hosts that reached only each other went on granting keys](hosts/ousted-hosts-granted-keys.md)
 - [Retirements, racks and reboots under client load](hosts/hosts-retired-under-load.md)
 - [Some of a host's state was not in its mirrored log](hosts/what-the-world-used-up.md)
+- [Spares on forty machines](hosts/spares-on-forty-machines.md)
 - [Spares take over a dead machine, under leases](hosts/spares-and-leases.md)
 - [Stand-ins kept their copies for good](hosts/stand-ins-kept-their-copies.md)
 - [The disks that a stop saved were trusted too little, and too long](hosts/disks-saved-at-a-stop.md)
@@ -497,6 +508,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A low gear](engines/a-low-gear.md)
 - [A pause used up a stake's promised wake](engines/a-wake-that-a-pause-used-up.md)
 - [A season's record](engines/a-seasons-record.md)
+- [A stake held its dead air's port](engines/a-stake-held-its-dead-airs-port.md)
 - [A stake's process grew past its limit](engines/a-stake-grew.md)
 - [A thin record showed a vanished stake late](engines/a-thin-record-shows-a-vanished-stake-late.md)
 - [After a sim's first day, a dead stake barred its links for good](engines/a-cleared-alarm-had-no-row.md)
@@ -545,6 +557,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A path passed for a URI, and a damaged footer for sound](checking/paths-and-footers.md)
 - [A second reading after bookings and sweeps](checking/a-second-reading-after-bookings-and-sweeps.md)
 - [A second reading after the scheduler and the sprint](checking/a-second-reading-after-the-scheduler-and-the-sprint.md)
+- [A second reading before 0.11.0](checking/a-second-reading-before-0.11.0.md)
 - [A second reading of the tests after 0.10.0](checking/a-second-reading-of-the-tests-after-0.10.0.md)
 - [A short part passed for the whole one of its name](checking/short-parts-under-whole-names.md)
 - [A test of bookings and the office's sweep](checking/a-test-of-bookings-and-the-offices-sweep.md)
@@ -598,6 +611,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A new hole was taken for ice](crevasses/a-new-hole-was-taken-for-ice.md)
 - [A replaced machine erased a crevasse](crevasses/replaced-host-erased-a-crevasse.md)
 - [A replanted group was a sure gap, and gave a still crevasse a rate](crevasses/a-large-block-was-a-sure-gap.md)
+- [A replanted stake denied a gap once, and late](crevasses/a-denial-was-said-once.md)
 - [A replanting lost a crevasse's width](crevasses/a-replanting-lost-a-width.md)
 - [A route could lie wholly inside a gap that had silenced its far bank](crevasses/a-gap-that-silenced-its-bank.md)
 - [A small move stayed in a crevasse's width](crevasses/a-small-move-stayed-in-the-width.md)
@@ -644,6 +658,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Twelve results a day were too few for a short, slow crevasse](crevasses/a-range-an-hour.md)
 - [Two noisy steps passed for a tear](crevasses/two-noisy-steps-passed-for-a-tear.md)
 - [What an inspection lifts](crevasses/inspections.md)
+- [What is closed on day 119, and why none of it was won back](crevasses/what-is-closed-on-day-119.md)
 
 ## Maps and routes
 
@@ -706,8 +721,10 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 ## Handhelds
 
 - [A crack's first news had no bytes](handhelds/a-cracks-first-news-had-no-bytes.md)
+- [A crowd's listener stood on clear ground](handhelds/a-listener-that-no-drawer-knew.md)
 - [A day switched off ended a handheld's saved hazards](handhelds/saved-hazards-ended-by-time-alone.md)
 - [A doubt that waited ten rounds](handhelds/a-doubt-that-waited-ten-rounds.md)
+- [A full log's links kept looking like a new gap](handhelds/a-full-log-was-startled-for-good.md)
 - [A gap that opened at once never reached a handheld](handhelds/sudden-gaps-on-handhelds.md)
 - [A gap that was judged after its ground was drawn](handhelds/a-gap-judged-after-its-ground-was-drawn.md)
 - [A gap while all disks were lost](handhelds/a-gap-while-all-disks-were-lost.md)
@@ -723,6 +740,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A killed host lost its last rows of `handhelds/`](handhelds/handheld-rows-after-a-kill.md)
 - [A late piece of a far tile never arrived](handhelds/holes-in-far-tiles.md)
 - [A map that rests](handhelds/a-map-that-rests.md)
+- [A newcomer's first handheld found no route, and warned without end](handhelds/a-newcomers-first-handheld.md)
 - [A real handheld's file did not grow old](handhelds/a-saved-map-did-not-grow-old.md)
 - [A receiver's growing backlog passed for current](handhelds/a-growing-backlog-of-fixes.md)
 - [A restart erased a known crevasse from every handheld](handhelds/crevasses-across-restarts.md)
@@ -745,6 +763,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Old maps that passed for new](handhelds/old-maps-that-passed-for-new.md)
 - [One dead stake and a restart closed a survey for good](handhelds/a-dead-stakes-place-was-forgotten.md)
 - [Restarts and wipes made the stakes forget a crevasse](handhelds/bars-that-only-memory-held.md)
+- [Sixteen more surveys with gaps](handhelds/sixteen-more-surveys-with-gaps.md)
 - [Slow gaps of 2 m were clear by radio alone](handhelds/slow-gaps-were-clear-by-radio.md)
 - [Stakes cannot doze under a standing handheld](handhelds/no-dozing-under-a-handheld.md)
 - [Stakes that no word knew of stood on clear ground](handhelds/stakes-that-no-word-knew-of.md)
@@ -752,6 +771,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [The office's file reopens rough ice, so stakes can doubt more of it](handhelds/the-office-reopens-rough-ice.md)
 - [The rim's word goes inwards](handhelds/a-rims-word-goes-inwards.md)
 - [Two crevasses that handhelds missed](handhelds/crevasses-that-handhelds-miss.md)
+- [What a handheld can know of the office's list](handhelds/what-a-handheld-owes-the-office.md)
 - [What a team is told, and how its trip is judged](handhelds/what-a-team-is-told.md)
 - [Words that found no bytes](handhelds/words-that-found-no-bytes.md)
 
@@ -797,6 +817,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [A stalled reader stopped a real stake](office/a-stalled-reader-stopped-a-stake.md)
 - [A stolen stake could forge receipts on air](office/receipts-could-be-forged-on-air.md)
 - [A trial became the office, and `--take-over` could do nothing](office/a-second-trial-became-the-office.md)
+- [A wiped district's gap was clear at the office](office/a-wiped-districts-gap-was-clear.md)
 - [A wiped stake on a battery missed the notice](office/a-wiped-sleeper-missed-the-notice.md)
 - [Absurd settings were signed](office/absurd-settings-were-signed.md)
 - [Added and late stakes got wrong files](office/added-and-late-stakes-got-wrong-files.md)
@@ -812,6 +833,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [New elevations were read with the old file's sidecar](office/an-old-sidecar-moved-new-elevations.md)
 - [News of a gap jams the way to the gateway](office/news-of-a-gap-jams-the-uplink.md)
 - [News of a stake that was added later stayed unmet](office/news-of-a-stake-added-later.md)
+- [News that is on its way closes its stake's links](office/news-on-its-way-closes-its-links.md)
 - [News went with a restart, or waited though its route was back](office/news-was-lost-or-late.md)
 - [One real stake](office/one-real-stake.md)
 - [Readings reach the office in records, as cargo](office/daily-records-as-cargo.md)
@@ -861,6 +883,7 @@ Its figures and names are those of its day; [docs/](../docs) has today's. `index
 - [Heights called `altitude` were dropped](planning/heights-under-another-name.md)
 - [Ids in CSV files](planning/ids-in-csv-files.md)
 - [Inputs that nothing checked](planning/inputs-that-nothing-checked.md)
+- [Necks are closed before any reading has come](planning/necks-before-any-reading.md)
 - [Old pyramids hid a steep step](planning/old-pyramids-hid-a-steep-step.md)
 - [One survey could get two datum transformations](planning/two-datum-transformations.md)
 - [Planning a part of a glacier, for a season](planning/a-part-and-a-season.md)

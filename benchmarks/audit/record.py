@@ -20,7 +20,7 @@ COLUMNS = {
     "acks": ("t_s", "stake", "reading", "a", "b", "range_m"),
     "used": ("t_s", "reading"),
     "faults": ("fault", "stake"),
-    "handhelds": ("t_s", "handheld", "clear"),
+    "handhelds": ("t_s", "handheld", "x", "y", "clear"),
     "energy": ("t_s", "stake", "wh"),
 }
 
