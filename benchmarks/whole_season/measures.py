@@ -56,9 +56,11 @@ def _crevasses(scenario: Scenario, survey: Survey, end_s: float) -> Iterator[str
 
 
 def _batteries(scenario: Scenario, survey: Survey) -> str:
-    """At each one's mean power so far, which is exact for one that has gone flat."""
-    last = {row["stake"]: row for row in survey.record.table("energy").sort_by("t_s").to_pylist()}
-    stakes, battery_wh = scenario.stakes, survey.sheet.power.battery_wh
+    """At each one's mean power until it last drew any."""
+    stakes, battery_wh, last = scenario.stakes, survey.sheet.power.battery_wh, dict[str, dict[str, float]]()
+    for row in survey.record.table("energy").sort_by("t_s").to_pylist():
+        if row["wh"] > last.get(row["stake"], {"wh": 0.0})["wh"]:
+            last[row["stake"]] = row
     plain = [last[stakes.ids[row]] for row in np.flatnonzero(~stakes.gps & stakes.in_group("living"))]
     days = np.array([battery_wh / row["wh"] * row["t_s"] / DAY_S for row in plain])
     return (
