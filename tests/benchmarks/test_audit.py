@@ -57,6 +57,18 @@ def test_it_agrees_with_the_check_on_a_run_with_every_fault(original):
     assert found.figures["estimates without new evidence"] > 100
 
 
+def test_it_judges_a_run_with_a_handheld(tmp_path, monkeypatch):
+    monkeypatch.setenv("PATH", str(Path(sys.executable).parent), prepend=os.pathsep)
+    stakes = [{"x": 45 * (n % 4) + n, "y": 45 * (n // 4), "gps": int(n in (0, 3, 8, 11))} for n in range(12)]
+    team = {"id": "team", "at_s": 600, "x": 70, "y": 45}
+    scenario, run = write(tmp_path, stakes, {}, duration_s=2400, handheld=[team]), tmp_path / "run"
+    subprocess.run(["icestake", "run", scenario, "--out", run, "--engine", "sim"], check=True, capture_output=True)
+    judge(scenario, [run], None, None, found := Findings())
+    rows = Record([run], Truth(scenario)).table("handhelds").to_pylist()
+    assert any(shapely.from_wkb(row["clear"]).area > 0 for row in rows)
+    assert not found.counts
+
+
 def with_flat_batteries(folder):
     stakes = [{"x": 45 * (n % 4) + n, "y": 45 * (n // 4), "gps": int(n in (0, 3, 8, 11))} for n in range(12)]
     restart = {"start_s": 1500, "duration_s": 300, "select": {"ids": ["s5"]}}
