@@ -17,7 +17,7 @@ Three workers ran 60 stakes only 1.5 times as fast as one, so each core got its 
 | the office's (within 0.05) | 0; 0.17 | 0.36 | 0.72 | 0.47 |
 | days that batteries last, without GPS | 104 to 108 | 113 to 127 | 103 to 120 | 100 to 121 |
 | those that last 120 (99%) | **none** | 35% | 2% | 2% |
-| days until each crevasse was listed (10) | 7 | 6 and 3 | 7 and 2 | 6; the other not yet, at 6 days |
+| days until each crevasse was listed (10) | 7 | 6 and 3 | 7 and 2, as one entry | 6; the other not yet, at 6 days |
 | widths that held; false crevasses | 17 of 17; none | 13 of 13 up to day 70; none | 4 of 4; none | 2 of 2; none |
 | CPU seconds a day, by fortnight | 33 to 41, then 66 | 54 to 75 | 124 | 134 |
 | MiB, after the first fortnight | 249 to 293 | 299 to 358 | | |

@@ -45,3 +45,5 @@ Widening at the speed bound alone would close a radius of 96 m.
 - **Taped ranges.** `import` reads a plain table with the reader of field logs. Its key is made of its ends, time and range. A key without the range would make a correction a conflict, in which the slip stands. A table that is only found in a folder is left, since a log of radio ranges looks the same and has the radio's bias.
 - **A KMZ's links to its own files** are dropped as it is unpacked, because every member is read anyway. A link that leaves it is still refused.
 - **The page** draws the briefing's possible gaps, charts clear ground in place of usable stakes, keeps a tapped thing above the labels on a phone, and gives the legend the whole height of a phone on its side.
+
+On three further seeds (`python -m benchmarks.survey_work hazards --seed 571601 --seeds 3`), all 137 holes were inside their ground after 30 days and a median drift of 46 m, by at least 4.7 m.
