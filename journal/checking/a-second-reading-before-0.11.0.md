@@ -1,7 +1,7 @@
 # A second reading before 0.11.0
 
 An independent reader (a model), who wrote none of these changes, judged the ten entries that [the last reading](a-second-reading-after-bookings-and-sweeps.md) left behind the gate.
-It also read every changed and removed line of the tests and checkers from 0487c55c to 72f757ab. Five entries leave and five stay, all narrower, and three are new. So **the gate stays shut.**
+It also read every changed and removed line of the tests and checkers from 0487c55c to 86dd127a. Five entries leave and five stay, all narrower, and four are new. So **the gate stays shut.**
 The tests hide no unsafe map or lost reading that I could find. But one assertion of safety that used to pass is now an expected failure, and a dozen tests record regressions.
 
 ## Rows that leave the gate
@@ -74,3 +74,4 @@ I read wholly new tests only where they settle a row. I did not read the changes
 | new | Unproven receivers that share an offset mislead stakes on thin ground, and can break `honest`. | It is not traced. Give no place from unproven receivers where stakes have few links. |
 | new | A handheld can show the ground of a crowd's listener that has no place. | Let neighbours report stakes without a place, as they do silent ones. |
 | new | It can show an unusable stake's ground for a few rounds too long, if the stake that draws it has never heard that one. | Report such a stake in the next word, and not in one of eight. |
+| new | In one season, a crevasse of 1.1 m left the list on day 80, and another got its id. Its ground stayed barred. | It is not traced. Keep a listed crevasse and its id until its own links, or a crew, show that it has closed. |
