@@ -48,6 +48,7 @@ These twenty shaped today's design. Read them in this order.
 - [Tests that the wider regions and their redraws broke](project/what-a-strips-bend-redrew.md)
 - [Tests that were narrowed after they failed](project/narrowed-tests.md)
 - [The clients' tests failed when their host stalled](project/clients-tests-and-stalls.md)
+- [The figures of 0.11.0, and what is left](project/figures-of-0.11.0.md)
 - [The figures of release 0.6.0 and before](project/figures-of-0.6.0.md)
 - [The figures of releases 0.7.0 and 0.8.0](project/figures-of-0.7.0-and-0.8.0.md)
 - [The floors of the open share](project/the-floors-of-the-open-share.md)
@@ -511,6 +512,7 @@ These twenty shaped today's design. Read them in this order.
 - [A stake held its dead air's port](engines/a-stake-held-its-dead-airs-port.md)
 - [A stake's process grew past its limit](engines/a-stake-grew.md)
 - [A thin record showed a vanished stake late](engines/a-thin-record-shows-a-vanished-stake-late.md)
+- [A whole season of fourteen stakes, and three parts of larger ones](engines/a-whole-season-of-fourteen-stakes.md)
 - [After a sim's first day, a dead stake barred its links for good](engines/a-cleared-alarm-had-no-row.md)
 - [An edit recompiles only the kernels that are made from it](engines/a-stamp-for-each-kernel.md)
 - [Compiling the kernels on many cores](engines/compiling-on-many-cores.md)
@@ -560,6 +562,7 @@ These twenty shaped today's design. Read them in this order.
 - [A second reading before 0.11.0](checking/a-second-reading-before-0.11.0.md)
 - [A second reading of the tests after 0.10.0](checking/a-second-reading-of-the-tests-after-0.10.0.md)
 - [A short part passed for the whole one of its name](checking/short-parts-under-whole-names.md)
+- [A test before 0.11.0](checking/a-test-before-0.11.0.md)
 - [A test of bookings and the office's sweep](checking/a-test-of-bookings-and-the-offices-sweep.md)
 - [A test of memory depended on the tests before it](checking/a-memory-test-that-depended-on-its-order.md)
 - [A torn copy is known by what its estimates came after](checking/estimates-count-what-they-follow.md)
@@ -705,6 +708,7 @@ These twenty shaped today's design. Read them in this order.
 - [The briefing and the page said more than was known](routes/briefings-that-said-more-than-was-known.md)
 - [The field tools could disagree with the stakes on degrees](routes/degrees-in-the-field-tools.md)
 - [The field tools misread a run that was killed](routes/a-killed-run-passed-for-a-live-one.md)
+- [The field tools on day 120 of 20,000 stakes](routes/the-field-tools-on-day-120.md)
 - [The field tools took a record with missing parts for whole](routes/routes-from-a-torn-copy.md)
 - [The morning's briefing is the difference of two maps](routes/the-mornings-briefing.md)
 - [The page opened empty, froze, and left out the cautions](routes/the-pages-routes.md)
