@@ -18,9 +18,23 @@ The first try at timing the whole command gave nothing, since it outlasted its l
 
 Each of the three runs ends with `cut` alarms that name 154 to 170 stakes, in a survey that has no gap. I did not trace them, and did not measure the ground that they close.
 
+### On a real radio, with teams and gateways
+
+The full run ended this time. It does not collapse as 0.10.0 did, which passed its budget and ended 48% usable with a thousand false restarts. But it breaks `recovery`, one handheld is unsafe, and the news is still of little use.
+
+| round | 30 | 60 | 119 | 150 | 240 | 300 | 359 | 380 | 420 | 480 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| usable | 71% | 93% | 96% | 96% | 89% | 80% | 64% | 73% | 83% | 82% |
+
+The storm silences a fifth of the stakes from round 120 to 360. In round 359 over a third are closed, so it closes much more than its own district. The usable share then stops rising at 82%.
+At the end, 14,610 stakes stand named by `spares`, and 1,373 by `cut`. My guess is that the copies of the 1,000 dead stakes' logs, which are flooded over the whole survey, fill every store and take the air. **That is not checked.** A flood whose cost grows with the number of the dead cannot show among 300 stakes, where the pacing was tuned. Run `--dead 0` beside it first.
+
+The gain for teams among 300 stakes did not carry over: their ten trips were shown 30, 58, 34, 20, 26, 48, 43, 8, 26 and 26% of their way. Those are shares of all the way, and not of what the central map shows.
+The median stake spent 35 of its 80 mW on readiness to answer, most of which should be its first 75 rounds.
+
 ## The gate
 
-It stays shut, so no work on speed was done: there is no sentry, and no hourly wave. [A second reader](../checking/a-second-reading-before-0.11.0.md#rows-that-are-still-behind-the-gate) lists nine entries, each with a design.
+It stays shut, so no work on speed was done: there is no sentry, and no hourly wave. [A second reader](../checking/a-second-reading-before-0.11.0.md#rows-that-are-still-behind-the-gate) lists nine entries, each with a design. The full run's unsafe handheld came after that reading, and is a tenth.
 Slips, lags, outages, fixed altitudes, a district with empty disks and the office's cut links have left it.
 
 **The worst is a route over a gap.** If both banks go back to copies of their disks that are older than the links across it, handhelds and the office show the gap as clear for good. [An independent tester (a model)](../checking/a-test-before-0.11.0.md) showed that on three seeds of three.
