@@ -18,6 +18,7 @@ from icestake.storage.memory import MemoryDisk
 from icestake.storage.sqlite import SqliteDisk, disk_path
 from tests.stake.ledger.net import ROUND_S, Net
 from tests.stake.ledger.test_ledger import PAIR, TRIANGLE, submit, with_history
+from tests.stake.ledger.test_refusals import fill
 
 DAY_ROUNDS = round(DAY_S / ROUND_S)
 
@@ -102,6 +103,24 @@ def test_after_a_collection_only_the_other_end_can_say_that_it_is_still_full(is_
     collect(node, *[peer] * is_peer_collected)
     net.run(rounds_between)
     assert [outcome(net, node, key, peer) for key in (refused, next(keys))] == [told] * 2
+
+
+@pytest.mark.parametrize("next_key", ["tape", "laser"])
+@pytest.mark.parametrize("is_measured", [True, False])
+def test_a_refusal_that_was_on_its_way_during_a_collection_refuses_nothing_afterwards(is_measured, next_key):
+    net = Net(PAIR, loss=0, chatter=1.0)
+    node, peer = net.nodes
+    node.slot, peer.slot = 0, 4  # so the peer answers in the same round, and is heard in the next
+    net.run(70)
+    net.restart(peer, fill(MemoryDisk(peer.name), peer))
+    net.run(60)
+    collect(node)  # so that it asks the peer, whose notice says that it is full
+    node.ledger.measured(peer.address, net.t_s, 45.0) if is_measured else net.submit(node, "tape", peer, 45.0)
+    net.run(1)
+    collect(node, peer)
+    net.run(1)
+    assert not node.held() and node.ledger.senders.fill_of(peer.address) >= CLOSED
+    assert outcome(net, node, next_key, peer) == "acknowledged"
 
 
 @pytest.mark.parametrize("restart", [None, "keep", "empty"])

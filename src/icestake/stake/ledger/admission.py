@@ -48,6 +48,7 @@ class Admission:
         self._unsettled: dict[str, tuple[Reading, bytes | None]] = {}  # by key: an offer, and the peer's life then
         self._in_doubt: dict[str, None] = {}  # keys that an earlier life of the peer may hold, on another disk
         self._maybe_collected: set[int] = set()  # peers whose word that they are full may be older than a crew's visit
+        self._offered_before: set[str] = set()  # keys that were on their way at that visit, so their answers may be too
 
     def note_boot(self, now_s: float, empty: bool) -> None:
         self._catch_up(now_s, REFILL_ROUNDS / 2 if empty else CATCH_UP_ROUNDS)
@@ -69,7 +70,7 @@ class Admission:
 
     def note_collection(self) -> None:
         """The crew may have been to the peers too, so each is asked again."""
-        self._maybe_collected = set(self._senders.lives)
+        self._maybe_collected, self._offered_before = set(self._senders.lives), set(self._unsettled)
         self._refused_there = {key: held for key, held in self._refused_there.items() if held[1] is not Reply.FULL}
 
     def note_offer(self, submission: Reading, is_new: bool) -> None:
@@ -88,10 +89,13 @@ class Admission:
         return may_hold
 
     def note_refusal(self, reading: Reading, reply: Reply, now_s: float) -> None:
-        if reply is Reply.FULL:
-            self._maybe_collected.discard(reading.b)
-        if reading.key and reply in _REASONS:
+        """Only its refusal of a submission from after the crew's visit shows that a peer is still full."""
+        if reply is Reply.FULL and reading.key in self._offered_before:
+            self._offered_before.remove(reading.key)
+        elif reading.key and reply in _REASONS:
             _remember(self._refused_there, reading.key, (reading.b, reply, now_s))
+            if reply is Reply.FULL:
+                self._maybe_collected.discard(reading.b)
 
     def take_submission(self, reading: Reading, book: Log, outbox: Outbox, now_s: float) -> None:
         """Raises a `UserError` unless the stake that is handed the reading may offer it.
