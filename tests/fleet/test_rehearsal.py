@@ -1,10 +1,8 @@
-"""Real `air`, `stake` and `handheld` commands, on a shared clock. A busy machine only makes each wait longer."""
+"""Real `air`, `stake` and `handheld` commands, on a shared clock."""
 
 import json
 import shlex
 import shutil
-import time
-from contextlib import ExitStack
 from functools import partial
 
 import numpy as np
@@ -34,38 +32,41 @@ def survey(folder, trip=None, **keys):
 
 
 @pytest.fixture
-def launch(tmp_path):
+def clock():
+    with shared_clock() as shared:
+        yield shared
+
+
+@pytest.fixture
+def launch(tmp_path, clock):
     def start(log, *arguments):
         with (tmp_path / log).open("ab") as file:
-            process = clock.launch(*arguments, stdout=file, stderr=file)
-        stack.callback(process.wait)
-        stack.callback(process.kill)
-        return process
+            return clock.launch(*arguments, stdout=file, stderr=file)
 
-    with shared_clock(tmp_path) as clock, ExitStack() as stack:
-        yield start
+    return start
 
 
-def wait(folder, running, condition):
+def wait(clock, folder, running, condition):
     """`air` ends with its scenario, and so ends a wait that is in vain."""
+    clock.settle()
     while not condition():
         assert all(each.poll() is None for each in running), [log.read_text()[-900:] for log in folder.glob("*.log")]
-        time.sleep(0.5)
+        clock.wait(0.5)
 
 
-def test_real_stakes_give_a_real_handheld_its_map_which_goes_blank_while_the_air_is_gone(tmp_path, launch):
+def test_real_stakes_give_a_real_handheld_its_map_which_goes_blank_while_the_air_is_gone(tmp_path, clock, launch):
     """The team waits for its handheld's word, and is then moved along its route by hand."""
     trip = {"route": [[X + 20, Y + 44]], "leave_s": 30_000}
     path, out = survey(tmp_path, trip, terrain={"altimeter": "live"}), tmp_path / "air"
     running = [launch("air.log", "air", path, "--out", out, "--speedup", 60)]
-    await_ = partial(wait, tmp_path, running)
+    await_ = partial(wait, clock, tmp_path, running)
 
     def clear():
         file = out / "team" / "map.json"
         return read_handheld_map(file).ground().clear if file.exists() else shapely.Polygon()
 
     await_((out / "air.json").exists)
-    running += [launch("stakes.log", "stake", file) for file in out.glob("*/stake.toml")]
+    running += [launch("stakes.log", "stake", file) for file in sorted(out.glob("*/stake.toml"))]
     running.append(launch("team.log", "handheld", out / "team" / "handheld.toml"))
     await_(lambda: shapely.contains_xy(clear(), *TEAM))
     await_(lambda: ": GO: the way is clear" in (tmp_path / "team.log").read_text())
@@ -81,15 +82,16 @@ def test_real_stakes_give_a_real_handheld_its_map_which_goes_blank_while_the_air
         return "It rules out a gap" in said[1].output
 
     await_(office_rules_out_gaps)
-    status = CliRunner().invoke(main, ["stake", str(out / "s6" / "stake.toml"), "--status", "--json"])
-    estimate, (x, y) = json.loads(status.stdout)["estimate"], load_scenario(path).stakes.xy[6]
+    status = launch("status.log", "stake", out / "s6" / "stake.toml", "--status", "--json")
+    await_(lambda: status.returncode is not None)
+    estimate, (x, y) = json.loads((tmp_path / "status.log").read_text())["estimate"], load_scenario(path).stakes.xy[6]
     assert np.hypot(estimate["x"] - x, estimate["y"] - y) < estimate["reach_m"] < 10
     assert "another `icestake air`" in CliRunner().invoke(main, ["air", str(path), "--out", str(out)]).output
 
-    (air := running.pop(0)).kill()
-    air.wait()  # or it may still hold its ports, if the map is blank already
+    running.pop(0).kill()
     await_(lambda: clear().is_empty)
     running.append(launch("air.log", "air", path, "--out", out))
+    clock.settle()
     (out / "team" / "at.txt").write_text(f"{X + 20},{Y + 30}")
     await_(lambda: np.allclose(read_handheld_map(out / "team" / "map.json").at, (X + 20, Y + 30), 0, 0.01))
     await_(lambda: not clear().is_empty)
@@ -104,13 +106,13 @@ def test_a_survey_that_is_too_large_to_rehearse_is_refused_at_once(tmp_path):
     assert "at most 300 radios" in result.output and not (tmp_path / "air").exists()
 
 
-def test_a_change_of_settings_and_release_reaches_every_stake_and_one_that_was_away(tmp_path, launch):
+def test_a_change_of_settings_and_release_reaches_every_stake_and_one_that_was_away(tmp_path, clock, launch):
     out = tmp_path / "air"
     running = {"air": launch("air.log", "air", survey(tmp_path), "--out", out, "--speedup", 60)}
-    await_ = partial(wait, tmp_path, running.values())
+    await_ = partial(wait, clock, tmp_path, running.values())
     await_((out / "air.json").exists)
     install_release(tmp_path / "releases" / "9.9")
-    names = [file.parent.name for file in out.glob("*/stake.toml")]
+    names = [file.parent.name for file in sorted(out.glob("*/stake.toml"))]
 
     def boot(name):
         running[name] = launch(f"{name}.log", "stake", out / name / "stake.toml", "--json")

@@ -1,18 +1,15 @@
 """Real `icestake stake` commands whose serial ports are pseudo-terminals, with the link emulator behind them.
 
-The stakes, the emulator and the cables keep to a shared clock, which waits for the slowest.
+The stakes, the emulator and the cables keep to a shared clock, on which they run in turns.
 """
 
 import dataclasses
 import json
 import os
 import re
-import select
 import subprocess
-import sys
-import threading
+import tempfile
 import tty
-from collections import deque
 from contextlib import ExitStack, suppress
 from datetime import UTC, datetime
 from functools import reduce
@@ -61,7 +58,6 @@ class Cable:
 
     def __init__(self, path):
         self.path, self.fd, self.cut_lines = path, None, 0
-        self._lock = threading.Lock()
         self.plug()
 
     def plug(self):
@@ -72,12 +68,11 @@ class Cable:
         self.path.symlink_to(os.ttyname(self._far))
 
     def unplug(self):
-        with self._lock:
-            if (fd := self.fd) is not None:
-                self.fd = None
-                self.path.unlink()
-                os.close(fd)
-                os.close(self._far)
+        if (fd := self.fd) is not None:
+            self.fd = None
+            self.path.unlink()
+            os.close(fd)
+            os.close(self._far)
 
     def write(self, data):
         if self.fd is not None:
@@ -87,35 +82,12 @@ class Cable:
     def read(self):
         """All that waits. A stake discards what a stalled radio has not taken, which may cut a line short."""
         lines = []
-        with self._lock, suppress(BlockingIOError):
+        with suppress(BlockingIOError):
             while self.fd is not None:
                 lines += self._lines.feed(os.read(self.fd, 65536))
         whole = [unpack(line) for line in lines if re.search(rb"\*\w{8}$", line)]
         self.cut_lines += len(lines) - len(whole)
         return whole
-
-
-class Drain(threading.Thread):
-    """Reads the radios' cables and does nothing else, so that a line's time is that of its handing over."""
-
-    def __init__(self, cables, clock, shared):
-        super().__init__(daemon=True)
-        self._cables, self._clock, self._shared, self.is_wanted = cables, clock, shared, True
-        self.taken = deque()  # the row, the time and the lines
-        self.failure = None
-
-    def run(self):
-        try:
-            look = self._shared.join()
-            while self.is_wanted:
-                look()
-                with suppress(OSError):  # one was unplugged meanwhile
-                    select.select([fd for each in self._cables if (fd := each.fd) is not None], [], [], 0.02)
-                for row, cable in enumerate(self._cables):
-                    if lines := cable.read():
-                        self.taken.append((row, self._clock.now_s(), lines))
-        except Exception as error:
-            self.failure = error
 
 
 class Computer:
@@ -129,32 +101,25 @@ class Computer:
         devices = {"data": "data"} | {cable.path.name: cable.path.name for cable in self.cables}
         self.config = folder / "stake.toml"
         self.config.write_text("unsigned = true\n" + config_text(scenario, self.id, devices))
-        self.reports, self.process = [], None
+        self.reports, self.process, self._printed = [], None, None
         self.boot() if is_planted else self.radio.unplug()
 
-    def command(self, *arguments):
-        return [sys.executable, "-m", "icestake", "stake", str(self.config), *map(str, arguments)]
-
     def boot(self):
-        with (self.folder / "log").open("ab") as log:
+        with (self.folder / "log").open("ab") as log, (self.folder / "out").open("wb") as out:
             arguments = "stake", self.config, "--json", "--speedup", self._speedup
-            self.process = self._shared.launch(*arguments, stdout=subprocess.PIPE, stderr=log)
-        self._rest = b""
+            self.process = self._shared.launch(*arguments, stdout=out, stderr=log)
+        self._printed = (self.folder / "out").open("rb")
 
     def kill(self):
         if self.process:
             self.process.kill()
-            self._take(self.process.communicate()[0])
+            with self._printed:
+                self.reports += map(json.loads, self._printed)
             self.process = None
 
     def read(self):
-        data = os.read(self.process.stdout.fileno(), 65536)
-        assert data, f"{self.id} ended by itself:\n{self.log}"
-        self._take(data)
-
-    def _take(self, data):
-        *lines, self._rest = (self._rest + data).split(b"\n")
-        self.reports += map(json.loads, lines)
+        self.reports += map(json.loads, self._printed)
+        assert self.process.returncode is None, f"{self.id} ended by itself:\n{self.log}"
 
     @property
     def log(self):
@@ -164,8 +129,7 @@ class Computer:
 class Bench:
     def __init__(self, folder, scenario, speedup, unplanted=()):
         self._stack = ExitStack()
-        shared = self._stack.enter_context(shared_clock(folder))
-        self._look = shared.join()
+        self._shared = shared = self._stack.enter_context(shared_clock())
         self.scenario, self.clock = scenario, Clock(scenario.start, speedup)
         self._emulator = Emulator(dataclasses.replace(scenario, round_s=POLL_S))
         rows = np.arange(len(scenario.stakes))
@@ -175,38 +139,44 @@ class Bench:
         self._step = int(self.clock.now_s() / POLL_S * SLOTS)
         self.traffic = [[] for _ in rows]  # the time and size of all that each radio was handed
         self.computers = [Computer(folder, scenario, row, speedup, shared, row not in unplanted) for row in rows]
-        self.drain = Drain([each.radio for each in self.computers], self.clock, shared)
-        self.drain.start()
 
     def close(self):
-        self.drain.is_wanted = False
-        self.drain.join()
-        for computer in self.computers:
-            computer.kill()
-            for cable in computer.cables:
-                cable.unplug()
-        self._stack.close()
+        with self._stack:
+            for computer in self.computers:
+                computer.kill()
+                for cable in computer.cables:
+                    cable.unplug()
+
+    def visit(self, *arguments):
+        """Runs an operator's command while the air goes on. Gives what it printed, and its exit code."""
+        with tempfile.TemporaryFile("w+") as said:
+            process = self._shared.launch(*arguments, stdout=said, stderr=subprocess.STDOUT)
+            while process.returncode is None:
+                self.turn()
+            said.seek(0)
+            return said.read(), process.returncode
 
     def run_rounds(self, count, until=lambda: False):
-        """Until every running stake has woken so often, however long that takes, or until the condition holds."""
+        """Until every running stake has woken so often, or until the condition holds."""
         running = [(each, len(each.reports) + count) for each in self.computers if each.process]
         while any(len(each.reports) < goal for each, goal in running) and not until():
             assert self.clock.now_s() < self.scenario.duration_s, "a stake hangs"
             self.turn()
 
     def turn(self):
-        assert self.drain.failure is None
-        self._look()
-        outputs = {each.process.stdout.fileno(): each for each in self.computers if each.process}
-        for fd in select.select(list(outputs), [], [], 0.005)[0]:
-            outputs[fd].read()
-        while self.drain.taken:
-            self._obey(*self.drain.taken.popleft())
+        left_s = step_start_s(self._step + 1, POLL_S) - self.clock.now_s()
+        plugged = [each.radio.fd for each in self.computers if each.radio.fd is not None]
+        self._shared.wait(left_s / self.clock.speedup, plugged)
+        for row, computer in enumerate(self.computers):
+            if computer.process:
+                computer.read()
+            if lines := computer.radio.read():
+                self._obey(row, lines)
         while step_start_s(self._step + 1, POLL_S) <= self.clock.now_s():
             self._deliver(self._emulator.wake(self._step))
             self._step += 1
 
-    def _obey(self, row, handed_s, lines):
+    def _obey(self, row, lines):
         radio, rows = self.computers[row].radio, np.array([row])
         t_s = np.array([self.clock.now_s()])
         for _, address in (line for line in lines if line[0] == "ADDR"):
@@ -221,7 +191,7 @@ class Bench:
         traffic, sent = self._emulator.send(
             rows, t_s, [[bytes.fromhex(each[1]) for each in lines if each[0] == "SEND"]]
         )
-        self.traffic[row] += [(handed_s, size) for size in traffic.size_bytes.tolist()]
+        self.traffic[row] += [(t_s[0], size) for size in traffic.size_bytes.tolist()]
         self._emulator.hear(sent)
 
     def _stake_address(self, digits):

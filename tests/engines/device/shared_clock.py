@@ -1,126 +1,194 @@
-"""A clock for real devices that waits for the slowest of them, so that a busy machine costs a test only time.
+"""A virtual clock for real devices, on which a test has the same outcome on any machine, however busy.
 
-It keeps the wall clock's pace, but never gets more than `SLACK_S` past the last look of any living member. So it stands
-still while a member loads its code, or is without a core. As a program, this is the `icestake` command on that clock.
+One process runs at a time, until it waits. It then hands the test its deadline and the descriptors that it waits for.
+The first that is ready runs next, and if none is, the clock jumps to the first deadline. All chance is seeded, and
+`pytest --draws` draws it again. As a program, this is the `icestake` command on that clock.
 """
 
 import math
-import mmap
 import os
+import random
 import select
 import selectors
+import signal
+import socket
+import struct
 import subprocess
 import sys
-import threading
 import time
-from contextlib import contextmanager, suppress
-from pathlib import Path
+from contextlib import ExitStack, contextmanager, suppress
+from datetime import UTC, datetime
 from types import SimpleNamespace
 from unittest.mock import patch
 
-SLACK_S, _GLANCE_S, _TICK_S = 0.1, 0.04, 0.005
+START = datetime(2026, 7, 3, 9, tzinfo=UTC)
 PROGRAM = sys.executable, __file__
-_FILE = "ICESTAKE_TEST_CLOCK"
-# The file holds doubles: the monotonic clock's origin, the time lost, the time that may not be passed, and for each
-# member its id and its last look. Each has one writer, so a process that stalls holds no lock.
-_ORIGIN, _LOST, _LIMIT, _MEMBERS = range(4)
-_BYTES = 8 * (_MEMBERS + 2 * 100)
+_UP_S = 1e5  # every computer has been on for so long at the start
+_TICK_S = 2**-16  # a wait ends on a tick, so that rounding cannot keep the clock from moving
+_TIME = struct.Struct("d")
+_LINE, _NOW, _SEED = "ICESTAKE_TEST_LINE", "ICESTAKE_TEST_NOW", "ICESTAKE_TEST_SEED"
+
+
+def _due_s(now_s, timeout_s):
+    return math.inf if timeout_s is None else now_s + math.ceil(max(timeout_s, 0) / _TICK_S) * _TICK_S
+
+
+def _ready(descriptors):
+    poll = select.poll()
+    for each in descriptors:
+        poll.register(each, select.POLLIN)
+    return {each for each, _ in poll.poll(0)}
+
+
+def _timepieces(now_s):
+    return {"time": lambda: START.timestamp() + now_s(), "clock_gettime": lambda _: _UP_S + now_s()}
+
+
+def _chance(seed):
+    """In the place of the system's, for keys, names and secrets."""
+    draw = random.Random(seed).randbytes
+    return patch("os.urandom", draw), patch("random._urandom", draw)
+
+
+class Member(subprocess.Popen):
+    """A process that runs only in its turn, except that several may load their code at once."""
+
+    def __init__(self, clock, arguments, seed, **streams):
+        self._clock, self.due_s, self.awaited = clock, None, []  # it has no deadline while it runs
+        self._line, far = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        told = {"OPENBLAS_NUM_THREADS": "1", _LINE: str(far.fileno()), _NOW: repr(clock.now_s), _SEED: seed}
+        with far:
+            command = [*PROGRAM, *map(str, arguments)]
+            super().__init__(command, env=os.environ | told, pass_fds=[far.fileno()], **streams)
+
+    def settle(self):
+        """Until it waits or has ended."""
+        if self.due_s is None:
+            message = b""
+            with suppress(ConnectionResetError):
+                message, self.awaited, *_ = socket.recv_fds(self._line, _TIME.size, 250)
+            if message:
+                (self.due_s,) = _TIME.unpack(message)
+            else:
+                self._leave()
+
+    def resume(self):
+        self._let_go()
+        self._line.send(_TIME.pack(self._clock.now_s))
+        self.settle()
+
+    def send_signal(self, number):
+        """Returns once that has ended it."""
+        self._clock.settle()
+        self.end(number)
+
+    def end(self, number):
+        super().send_signal(number)
+        self._leave()
+
+    def _let_go(self):
+        for each in self.awaited:
+            os.close(each)
+        self.due_s, self.awaited = None, []
+
+    def _leave(self):
+        self.wait()
+        self._let_go()
+        self._line.close()
+        self.due_s = math.inf
 
 
 class SharedClock:
-    def __init__(self, path):
-        self._path = Path(path)
-        with self._path.open("r+b") as file:
-            self._shared = memoryview(mmap.mmap(file.fileno(), 0)).cast("d")
+    """`now_s` counts seconds of the wall from `START`. It passes only in `wait`."""
 
-    def now_s(self):
-        """On the scale of `time.monotonic`."""
-        limit_s, lost_s = self._shared[_LIMIT], self._shared[_LOST]  # `keep` writes them in the other order
-        return min(time.monotonic() - lost_s, limit_s)
-
-    def join(self, pid=None):
-        """The clock now waits for that process, or else for this thread. Gives its look, which tells the time."""
-        with self._path.with_suffix(".members").open("ab", 0) as count:
-            count.write(b".")
-            at = _MEMBERS + 2 * (count.tell() - 1)
-
-        def look():
-            self._shared[at + 1] = now_s = self.now_s()
-            return now_s
-
-        look()
-        self._shared[at] = pid or threading.get_native_id()
-        return look
+    def __init__(self, seed):
+        self.now_s, self.members, self._seed = 0.0, [], seed
 
     def launch(self, *arguments, **streams):
-        """In a session of its own, which Linux gives its own share of the cores."""
-        environment = os.environ | {"OPENBLAS_NUM_THREADS": "1", _FILE: str(self._path)}
-        process = subprocess.Popen([*PROGRAM, *map(str, arguments)], env=environment, start_new_session=True, **streams)
-        self.join(process.pid)
-        return process
+        """Its output must go to files, since nobody could read a pipe during its turn."""
+        self.members.append(member := Member(self, arguments, f"{self._seed} {len(self.members)}", **streams))
+        return member
 
-    def timepieces(self, now_s):
-        """In the place of those of the `time` module that devices read."""
-        return {"time": lambda: now_s() + self._shared[_ORIGIN], "clock_gettime": lambda _: now_s()}
+    def settle(self):
+        for member in self.members:
+            member.settle()
 
-    def start(self):
-        self._shared[_ORIGIN], self._shared[_LIMIT] = time.time() - time.monotonic(), time.monotonic()
-
-    def keep(self, is_over):
-        shared, ended = self._shared, set()
-        while not is_over.wait(_TICK_S):
-            real_s, looks_s = time.monotonic(), {}
-            shared[_LOST] = max(shared[_LOST], real_s - shared[_LIMIT])
-            for member, look_s in zip(shared[_MEMBERS::2], shared[_MEMBERS + 1 :: 2], strict=True):
-                if member and member not in ended:  # a process joins again with each new program
-                    looks_s[member] = max(look_s, looks_s.get(member, -math.inf))
-            now_s = real_s - shared[_LOST]
-            ended |= {member for member, look_s in looks_s.items() if look_s + _GLANCE_S < now_s and _has_ended(member)}
-            shared[_LIMIT] = max(shared[_LIMIT], min([now_s, *looks_s.values()]) + SLACK_S)
-
-
-def _has_ended(member):
-    with suppress(OSError):
-        return Path(f"/proc/{member:.0f}/stat").read_text().rpartition(")")[2].split()[0] == "Z"
-    return True
+    def wait(self, timeout_s, readers=()):
+        """The members run for so long, or until one of these descriptors can be read."""
+        until_s = _due_s(self.now_s, timeout_s)
+        self.settle()
+        while True:
+            ready = _ready([*readers, *(each for member in self.members for each in member.awaited)])
+            if ready.intersection(readers):
+                return
+            due = (each for each in self.members if each.due_s <= self.now_s or ready.intersection(each.awaited))
+            if member := next(due, None):
+                member.resume()
+            elif self.now_s < until_s:
+                self.now_s = min([until_s, *(each.due_s for each in self.members)])
+            else:
+                return
 
 
 @contextmanager
-def shared_clock(folder):
-    """A device's `Clock` in this process reads it too, but is not waited for."""
-    (path := folder / "clock").write_bytes(bytes(_BYTES))
-    clock, is_over = SharedClock(path), threading.Event()
-    clock.start()
-    (keeper := threading.Thread(target=clock.keep, args=[is_over], daemon=True)).start()
-    try:
-        own_time = SimpleNamespace(CLOCK_BOOTTIME=None, **clock.timepieces(clock.now_s))
-        with patch("icestake.engines.device.clock.time", own_time):
+def shared_clock():
+    """This process reads the date from it too. At the end, every member is killed."""
+    from icestake.world import draws
+
+    clock = SharedClock(seed := sum(map(int, draws._SALTS.values())))
+    with ExitStack() as stack:
+        for each in patch.multiple(time, **_timepieces(lambda: clock.now_s)), *_chance(seed):
+            stack.enter_context(each)
+        try:
             yield clock
-    finally:
-        is_over.set()
-        keeper.join()
+        finally:
+            for member in clock.members:
+                member.end(signal.SIGKILL)
 
 
-def _take_over(clock):
-    look, wait, parent = clock.join(), select.select, os.getppid()
+def _take_over():
+    """The time is kept in the environment, where the next release finds it after a handover."""
+    from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-    def wait_by_the_clock(readers, writers, others, timeout_s=None):
-        until_s, least_s = look() + (math.inf if timeout_s is None else timeout_s), 0.0
-        while not any(ready := wait(readers, writers, others, min(max(until_s - look(), least_s), _GLANCE_S))):
-            if look() >= until_s:
-                break
-            if os.getppid() != parent:
-                sys.exit("the test that kept the clock has gone")
-            least_s = _TICK_S  # it may be standing still
+    from icestake.engines.air import ports
+    from icestake.engines.device import handover, printer
+
+    glance, read_into, new_random = select.select, socket.SocketIO.readinto, random.Random
+
+    def now_s():
+        return float(os.environ[_NOW])
+
+    def wait(readers, writers, others, timeout_s=None):
+        due_s = _due_s(now_s(), timeout_s)
+        while not any(ready := glance(readers, writers, others, 0)) and now_s() < due_s:
+            with socket.fromfd(int(os.environ[_LINE]), socket.AF_UNIX, socket.SOCK_SEQPACKET) as line:
+                awaited = [each if isinstance(each, int) else each.fileno() for each in readers]
+                socket.send_fds(line, [_TIME.pack(due_s)], awaited)
+                message = line.recv(_TIME.size) or sys.exit("the test that kept the clock has gone")
+            os.environ[_NOW] = repr(*_TIME.unpack(message))
         return ready
 
-    vars(time).update(clock.timepieces(look))
-    select.select, selectors.SelectSelector._select = wait_by_the_clock, staticmethod(wait_by_the_clock)
-    selectors.DefaultSelector = selectors.SelectSelector
+    def read_in_turn(file, buffer):
+        if not wait([file], [], [], file._sock.gettimeout())[0]:
+            raise TimeoutError
+        return read_into(file, buffer)
+
+    vars(time).update(_timepieces(now_s), monotonic=now_s)
+    select.select, selectors.SelectSelector._select = wait, staticmethod(wait)
+    selectors.DefaultSelector, socket.SocketIO.readinto = selectors.SelectSelector, read_in_turn
+    printer.PATIENCE_S = handover.PROBE_S = None  # these wait for a thread and a child, which the clock does not know
+
+    for each in _chance(f"{os.environ[_SEED]} {now_s()}"):
+        each.start()
+    random.seed(os.urandom(16))
+    Ed25519PrivateKey.generate = lambda: Ed25519PrivateKey.from_private_bytes(os.urandom(32))
+    ports.random = new_random()  # or two tests at once would want the same ports
+    seeded = SimpleNamespace(Random=lambda: new_random(os.urandom(16)))
+    patch("icestake.engines.device.updates.random", seeded).start()
 
 
 if __name__ == "__main__":
-    _take_over(SharedClock(os.environ[_FILE]))
+    _take_over()
 
     from icestake.cli import main
 

@@ -1,10 +1,9 @@
-"""Twelve commands on pseudo-terminals. Each phase waits for rounds, so a busy machine only makes it longer."""
+"""Twelve commands on pseudo-terminals, and on a shared clock."""
 
 import csv
 import json
-import subprocess
 from contextlib import closing
-from datetime import UTC, datetime, timedelta
+from datetime import timedelta
 
 import numpy as np
 import pytest
@@ -13,6 +12,8 @@ from icestake.engines.device.config import load_config
 from icestake.stake.ports import DAY_S, address
 from icestake.storage.sqlite import read_disk
 from tests.engines.device.bench import Bench
+from tests.engines.device.shared_clock import START
+from tests.office.surveys import icestake
 from tests.world import support
 
 UNPLUGGED, KILLED, VISITED = 0, 5, 6
@@ -28,7 +29,7 @@ def survey(folder, age_s):
         | {"gps": int(n in (0, 3, 8, 11))}
         for n, (dx, dy, dz) in enumerate(jitter.tolist())
     ]
-    start = datetime.now(UTC) - timedelta(seconds=age_s / SPEEDUP)
+    start = START - timedelta(seconds=age_s / SPEEDUP)
     keys = {"survey": "dozen", "crs": "EPSG:3413", "start": start, "terrain": {"altimeter": "fixed"}}
     return support.make(folder, stakes, {}, duration_s=2 * DAY_S, **keys)
 
@@ -47,13 +48,7 @@ def miss(bench, row, report):
 
 
 def visit(bench, computer, *arguments):
-    """Runs an operator's command while the air goes on."""
-    process = subprocess.Popen(
-        computer.command(*arguments), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
-    )
-    while process.poll() is None:
-        bench.turn()
-    return process.communicate()[0], process.returncode
+    return bench.visit("stake", computer.config, *arguments)
 
 
 def play(bench, stick):
@@ -134,7 +129,7 @@ def check_visits(bench, seen, stick):
     assert {ack["range_m"] for ack in seen["acks before the visit"]} <= {float(row["range_m"]) for row in rows}
 
     computer, out = bench.computers[KILLED], stick / "all.txt"
-    subprocess.run(computer.command("--readings", out, "--scenario", bench.scenario.name), check=True)
+    assert icestake("stake", computer.config, "--readings", out, "--scenario", bench.scenario.name).exit_code == 0
     rows = list(csv.DictReader(out.read_text().splitlines()))
     assert len(rows) == len(read_disk(load_config(computer.config).disk))
     assert {row[end] for row in rows for end in "ab"} <= set(bench.scenario.stakes.ids)

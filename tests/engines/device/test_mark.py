@@ -1,21 +1,19 @@
 """A crew marks one real `icestake stake` while it runs."""
 
-import subprocess
-import sys
 from contextlib import closing
-from datetime import UTC, datetime
 
 import pyproj
 
 from icestake.stake.ports import DAY_S
 from tests.engines.device.bench import Bench
+from tests.engines.device.shared_clock import START
 from tests.world import support
 
 X, Y = 425e3, 5150e3
 
 
 def test_a_running_stake_says_whether_its_mark_fits_and_keeps_it_through_a_restart(tmp_path):
-    keys = {"crs": "EPSG:32632", "start": datetime.now(UTC), "terrain": {"altimeter": "fixed"}}
+    keys = {"crs": "EPSG:32632", "start": START, "terrain": {"altimeter": "fixed"}}
     scenario = support.make(tmp_path, [{"x": X, "y": Y, "z": 800, "gps": 1}], {}, duration_s=DAY_S, **keys)
     with closing(Bench(tmp_path, scenario, 120)) as bench:
         (computer,) = bench.computers
@@ -25,11 +23,7 @@ def test_a_running_stake_says_whether_its_mark_fits_and_keeps_it_through_a_resta
 
         def mark(north_m):
             lon, lat = pyproj.Transformer.from_crs(32632, 4326, always_xy=True).transform(X, Y + north_m)
-            command = [sys.executable, "-m", "icestake", "mark", computer.config, f"{lat:.7f}", f"{lon:.7f}"]
-            process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-            while process.poll() is None:
-                bench.turn()
-            return process.communicate()[0], process.returncode
+            return bench.visit("mark", computer.config, f"{lat:.7f}", f"{lon:.7f}")
 
         def wait(condition):
             bench.run_rounds(1)

@@ -1,7 +1,6 @@
 """Real stakes that are told of their planting. How soon they have their places is judged in the sim."""
 
 from contextlib import closing
-from datetime import UTC, datetime
 
 import numpy as np
 import pyproj
@@ -10,6 +9,7 @@ import tomli_w
 from icestake.engines.device import planting
 from icestake.engines.device.config import load_config
 from tests.engines.device.bench import Bench
+from tests.engines.device.shared_clock import START
 from tests.engines.device.test_dozen import PATIENCE_ROUNDS, is_usable, miss
 from tests.world import support
 
@@ -24,7 +24,7 @@ def survey(folder):
         for n, (dx, dy) in enumerate(jitter)
     ]
     sheet = {"radio": {"collisions": False}, "gps": {"wander_sigma_m": 0, "shared_sigma_m": 0}}
-    keys = {"survey": "dozen", "crs": "EPSG:32632", "start": datetime.now(UTC), "terrain": {"altimeter": "fixed"}}
+    keys = {"survey": "dozen", "crs": "EPSG:32632", "start": START, "terrain": {"altimeter": "fixed"}}
     return support.make(folder, stakes, {}, duration_s=86400, **keys, **sheet)
 
 
