@@ -179,14 +179,19 @@ class Gauges(NamedTuple):
 
 
 class Logged(float):
-    """A range from a field log, which was measured `age_s` before the wake that asked for it."""
+    """A field log's row: its range, the time that it states, and how long that is before the wake that asked for it."""
 
+    t_s: float
     age_s: float
 
-    def __new__(cls, range_m: float, age_s: float = 0.0) -> Self:
+    def __new__(cls, range_m: float, t_s: float = 0.0, age_s: float = 0.0) -> Self:
         logged = super().__new__(cls, range_m)
-        logged.age_s = float(age_s)
+        logged.t_s, logged.age_s = float(t_s), float(age_s)
         return logged
+
+    def reading(self, one: int, other: int) -> "Reading":
+        """It depends on no clock, nor on which end was handed the row. So a row can only ever be one reading."""
+        return Reading(min(one, other), max(one, other), float(round(self.t_s)), float(self))
 
 
 class Frame(NamedTuple):
@@ -200,7 +205,7 @@ def frames_of(arrivals_s: Iterable[float], payloads: Iterable[bytes]) -> list[Fr
 
 
 class Reading(NamedTuple):
-    """A range that `a` measured to `b`, or was handed. Both are radio addresses."""
+    """A range that `a` measured to `b`, or was handed. Both are radio addresses. For a field log's, see `Logged`."""
 
     a: int
     b: int

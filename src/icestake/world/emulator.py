@@ -285,7 +285,7 @@ class Emulator:
             for n in np.flatnonzero(answered & self._has_turn(a, b, t_s)):
                 if taken := self._links.take(a[n], b[n], t_s[n]):
                     self._readings_taken[a[n], nth[n]], logged = taken
-                    results[n] = Logged(logged + extra_m[n], logged.age_s)
+                    results[n] = Logged(logged + extra_m[n], logged.t_s, logged.age_s)
         return split(results.tolist(), counts)
 
     def send(

@@ -147,7 +147,7 @@ class FieldLinks:
         if (number := int(self._numbers[place])) in self._used:
             return None
         self._used.add(number)
-        return number, Logged(self._ranges_m[place], t_s - self._t_s[place])
+        return number, Logged(self._ranges_m[place], self._t_s[place], t_s - self._t_s[place])
 
     def mark_used(self, numbers: np.ndarray) -> None:
         self._used.update(numbers.tolist())

@@ -14,7 +14,7 @@ from icestake.stake.ledger.capacity import Means
 from icestake.stake.ledger.dedup import Twins
 from icestake.stake.ledger.disk import Changes, Entry, reading_id
 from icestake.stake.ledger.ledger import Ledger
-from icestake.stake.ports import RadioSheet, Reading, address
+from icestake.stake.ports import Logged, RadioSheet, Reading, address
 from icestake.stake.radio.budget import Supply
 from icestake.storage.memory import MemoryDisk
 from icestake.storage.sqlite import SqliteDisk, disk_path
@@ -146,6 +146,25 @@ def test_a_logs_row_that_an_earlier_release_had_yet_to_deliver_is_not_stored_aga
         peer.ledger.record(Reading(peer.address, asker.address, 0.0, 50.0))
         net.run(3 if life < restarts else 100 if loss else 30)
     assert len(asker.held()) == len(peer.held()) == 1
+
+
+@pytest.mark.parametrize("handed", [(0,), (1,), (0, 1)])
+@pytest.mark.parametrize("seed", range(8))
+def test_a_logs_row_is_acknowledged_and_used_once_whichever_ends_are_handed_it(seed, handed):
+    net = Net(PAIR, seed, loss=0.5 * (seed > 0))
+    net.run(3)
+    row = Logged(50.0, 100.0).reading(*(node.address for node in net.nodes))
+    for each in handed:
+        net.nodes[each].ledger.record(row)
+    if seed % 2:
+        net.run(1)
+        net.restart(net.nodes[handed[0]])
+    net.run(60)
+    assert {reading for *_, reading in net.acks} == {row}
+    assert len(handed) == 2 or all(node is not net.nodes[handed[0]] for _, node, _ in net.acks)
+    for node in net.nodes:
+        assert node.held() == node.ledger.recall(2) == [row] and not list(node.ledger.awaited)
+        assert sum(node.fresh.values()) == 1 or (seed % 2 and not node.fresh)
 
 
 def test_a_first_boot_has_nothing_to_say():

@@ -69,7 +69,7 @@ def test_a_row_that_is_handed_out_again_is_stored_once(deaf_rounds):
     net = Net(grid(2), replayed=True)
 
     def patch(stake, listen, speak):
-        stake.speak = lambda asked: speak([Logged(50.0, stake.life._now_s) for _ in asked])
+        stake.speak = lambda asked: speak([Logged(50.0, 0.0, stake.life._now_s) for _ in asked])
         stake.listen = lambda now_s, frames, fixes: listen(
             now_s, frames * (not 2 <= net.rounds < 2 + deaf_rounds), fixes
         )
@@ -90,7 +90,7 @@ def test_a_row_that_is_handed_out_again_to_an_empty_disk_is_stored_once(seed):
             net.boot(name, wiped=True)
             stake = net.stakes[name]
             stake.speak = lambda asked, stake=stake, speak=stake.speak: speak(
-                [Logged(50.0, stake.life._now_s) for _ in asked]
+                [Logged(50.0, 0.0, stake.life._now_s) for _ in asked]
             )
         net.run(60)
         assert_one_row_a_link(net)
@@ -103,7 +103,9 @@ def test_a_row_that_is_handed_out_again_to_two_old_disks_is_stored_once(seed):
 
     def hand_rows(name):
         stake = net.stakes[name]
-        stake.speak = lambda asked, speak=stake.speak: speak([Logged(50.0, stake.life._now_s - row_s) for _ in asked])
+        stake.speak = lambda asked, speak=stake.speak: speak(
+            [Logged(50.0, row_s, stake.life._now_s - row_s) for _ in asked]
+        )
 
     for name in net.places:
         hand_rows(name)
@@ -117,6 +119,26 @@ def test_a_row_that_is_handed_out_again_to_two_old_disks_is_stored_once(seed):
         hand_rows(name)
     assert any(reading.t_s > 1800 for reading in before)
     assert {reading for disk in net.run(120).disks.values() for reading in disk} == before
+
+
+@pytest.mark.parametrize("seed", range(1, 4))
+def test_a_row_is_one_reading_though_its_ends_lose_it_and_all_who_have_a_copy_are_silent(seed):
+    net, rng = Net(grid(3), replayed=True, seed=seed), np.random.default_rng(seed)
+    ends, acked = {"0,0", "0,1", "1,0", "1,1"}, []
+    for wiped in (set(net.places), ends):
+        for name in sorted(wiped):
+            net.boot(name, wiped=True)
+            stake, late_s = net.stakes[name], rng.uniform(0, 300)  # each clock dates the row otherwise, in each life
+            stake.speak = lambda asked, stake=stake, speak=stake.speak, late_s=late_s: speak(
+                [Logged(50.0, 0.0, stake.life._now_s - late_s) for _ in asked]
+            )
+        net.silenced = net.places.keys() - wiped
+        net.run(40)
+        net.silenced = set()
+        net.run(40)
+        acked.append({each for outputs in net.outputs.values() for output in outputs for each in output.acks})
+        net.tamper = lambda name, frames: [frame for frame in frames if rng.random() > 0.3]
+    assert assert_one_row_a_link(net) == acked[0] == acked[1]
 
 
 def test_links_that_a_log_keeps_up_do_not_vouch_for_those_that_it_leaves_out(tmp_path):

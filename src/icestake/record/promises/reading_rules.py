@@ -74,6 +74,8 @@ def count_results(run: Run, acks: pa.Table, attendance: Attendance) -> np.ndarra
     """
     measured = acks.filter(is_measured(acks["reading"]))
     askers, counts = run.rows_of(measured["a"]), measured["count"].to_numpy()
+    if run.scenario.readings is not None:  # a row's ends are in a fixed order. The one that did not ask acknowledges
+        askers = np.where(askers == run.rows_of(measured["stake"]), run.rows_of(measured["b"]), askers)
     touches, is_witness = _in_forgotten_rounds(run, askers, measured, attendance)
     logged = counts * ~_may_be_unlogged(run, askers, measured)
     sums = [np.bincount(askers, each, len(run.ids)) for each in (counts, logged, logged * ~touches, is_witness)]

@@ -446,7 +446,7 @@ class FailureDetector:
                 watch = _Watch(address, born_s, len(neighbours.peers), reading.range_m, reading.t_s, True)
                 if not neighbours.crowded or neighbours.outranks(address):
                     self._watches.setdefault(address & _TAG, watch)
-                elif reading.a == address:
+                elif reading.a == address or model.replayed:  # a log's row does not say which end asked
                     watch.heard_s = max(born_s, reading.last_s)
                     self._wards.setdefault(address & _TAG, watch)
         self._logged = {}

@@ -13,7 +13,7 @@ import math
 import zlib
 from array import array
 from bisect import bisect_left
-from collections.abc import Iterable, Sequence, Set
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -111,13 +111,6 @@ class Spares:
     def retell(self, readings: list[Reading], relays: int, now_s: float) -> None:
         """Takes new readings of the stake's own links."""
         self._add(readings, relays, RETELLINGS, now_s, is_local=True)
-
-    def give_back(self, ends: Set[int], now_s: float) -> None:
-        """These have restarted, perhaps on old disks. A field log may hand them each link's newest row again."""
-        readings = (entry.reading for entry in self.entries if not entry.reading.key)
-        newest = {_ends(each): each for each in readings if not ends.isdisjoint(each[:2]) and self._own not in each[:2]}
-        self._add(newest.values(), 0, self._means.tries, now_s, is_local=True)
-        self._due_s = min(self._due_s, now_s) if newest else self._due_s
 
     def is_untold(self, reading: Reading) -> bool:
         """Whether its first retelling is yet to come."""

@@ -1,14 +1,13 @@
-"""Both ends of a link may be handed one row of a field log. Each dates it by its own clock, and names itself first.
+"""Releases up to 0.10.0 dated a field log's row by the clock of the end that was handed it, and named that end first.
 
-If both come back on old or empty disks, only the stakes around know that the row has a reading. So those give it back,
-and the ends wait for that before they make another. See journal/readings/a-row-that-only-bystanders-knew.md.
+A row now has one name. These tell a reading of those releases from a new row, so that it is not stored again.
+See journal/readings/a-row-has-one-name.md.
 """
 
 from typing import NamedTuple
 
 from icestake.stake.ports import RadioSheet, Reading
 
-GIVING_BACK_ROUNDS = 15  # from the later boot: to be heard, and for several sayings of each link's reading
 CLOCKS_S = 30.0  # two stakes may date one row this far apart, beyond their clocks' stated errors
 
 

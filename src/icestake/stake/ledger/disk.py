@@ -57,6 +57,10 @@ class Entry(NamedTuple):
         """Whether this stake measured the reading to this peer, or was handed it."""
         return self.reading[:2] == (own_address, self.peer)
 
+    def is_offered_by(self, own_address: int) -> bool:
+        """The same of one that is unconfirmed. Only its asker holds a measured one so, whichever end is first."""
+        return self.is_asked_by(own_address) or not (self.reading.key or self.is_copy(own_address))
+
 
 def log_order(reading: Reading) -> tuple[float, int, int, str, float]:
     return reading.t_s, reading.a, reading.b, reading.key, reading.range_m

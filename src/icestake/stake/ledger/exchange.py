@@ -88,11 +88,12 @@ class Exchange:
         if book.is_synced:
             self._resume()
         else:  # the disk may never take a write again, and the other ends may have acknowledged these and lost them
-            synced = {entry[:2] for entry in disk.kept_elsewhere() if entry.is_asked_by(own) and not entry.reading.key}
+            synced = {entry[:2] for entry in disk.kept_elsewhere() if not (entry.is_copy(own) or entry.reading.key)}
             self._send_new([each for each in self._unconfirmed() if each[:2] in synced], self._booted_s, Cargo.REOFFER)
 
     def measured(self, reading: Reading) -> None:
-        entry, link = Entry(reading.b, reading, unconfirmed=True), self.outbox.links.get(reading.b)
+        entry = Entry(peer_of(reading, self._own), reading, unconfirmed=True)
+        link = self.outbox.links.get(entry.peer)
         offers = sum(not each.key for each in link.offers.owed) if link else 0
         if offers < MAX_UNCONFIRMED_PER_PEER and not self.is_stuck and self._is_new(entry):
             self.book.add(entry)
@@ -118,12 +119,6 @@ class Exchange:
 
     def restore(self, reading: Reading) -> None:
         self._take_acknowledged(Entry(peer_of(reading, self._own), reading))
-
-    def take_given_back(self, reading: Reading, heard_s: float) -> bool:
-        """Takes a bystander's copy of a field log's row. Returns whether this stake had lost it."""
-        entry = Entry(peer_of(reading, self._own), reading)
-        is_lost = not (self.is_stuck or reading.key) and reading.t_s < self._unsure_before_s and self._is_new(entry)
-        return is_lost and self._take_back(entry, heard_s, is_echo=False)
 
     def shed(self) -> None:
         """Gives up the oldest submissions that wait for silent peers, if they take more than their share."""
@@ -295,7 +290,7 @@ class Exchange:
     def _send_new(self, entries: Iterable[Entry], now_s: float, offer: Cargo = Cargo.OFFER) -> None:
         others: dict[int, list[Entry]] = {}
         for entry in entries:
-            if entry.is_asked_by(self._own):
+            if entry.is_offered_by(self._own):
                 may_be_saved = entry.reading.key and self.book.is_inherited(entry.reading)
                 cargo = Cargo.PROMPT_ECHO if may_be_saved else offer
                 if entry.reading.key:
@@ -332,7 +327,7 @@ class Exchange:
         """My offers go by themselves. And an echo brings an acknowledgement, so it must be of a synced reading."""
         book = self.book
         return book.is_confirmed(entry) or not (
-            entry.is_asked_by(self._own) or book.is_waiting(entry) or not book.is_synced
+            entry.is_offered_by(self._own) or book.is_waiting(entry) or not book.is_synced
         )
 
     def _ask(self, link: Link, entries: list[Entry], is_reply: bool) -> None:
@@ -364,7 +359,9 @@ class Exchange:
             else:
                 self._give_up(twin)
                 reply = self._admission.take_offer(entry, batch.code, self.book, heard_s, may_be_acked)
-        if reply is Reply.HELD and (held is None or (held.a == self._own and self._gives_way(held, entry, False))):
+        is_crossed = held == reading and not (reading.key or self.book.is_confirmed(entry))  # both were handed a row
+        gives_way = held is not None and held.a == self._own and self._gives_way(held, entry, False)
+        if reply is Reply.HELD and (held is None or is_crossed or gives_way):
             self._store(entry, instead_of=held)
             if not reading.key:
                 self._waiting.fresh.append(reading)
@@ -506,11 +503,11 @@ class Exchange:
                 if self.book.is_open(entry):
                     self._admission.note_delivery(reading, now_s)
                 self._confirm(entry)
-            elif not reading.key and reading[:2] == (link.peer, self._own):
+            elif not (reading.key or entry.is_copy(self._own)):
                 self._ack_again(reading)  # a peer that lost its disk will not repeat its offers
 
     def _take_refusal(self, entry: Entry, cargo: Cargo | None, reply: Reply, now_s: float) -> None:
-        reading, is_mine = entry.reading, entry.is_asked_by(self._own)
+        reading, is_mine = entry.reading, entry.is_offered_by(self._own)
         if self.book.is_firm(entry) or not (is_mine or cargo in _ECHOES):
             return
         self.book.drop(entry)

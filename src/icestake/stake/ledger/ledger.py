@@ -17,7 +17,6 @@ from icestake.stake.ledger.backlog import CROWD, Load
 from icestake.stake.ledger.broadcast_replicas import YIELD_ROUNDS, Spares
 from icestake.stake.ledger.capacity import LEAST_ROOM, Means
 from icestake.stake.ledger.cursor import hash_of
-from icestake.stake.ledger.dedup import GIVING_BACK_ROUNDS
 from icestake.stake.ledger.disk import DERIVED_ID, Disk, DiskDamagedError, DiskError, Entry, each_once, peer_of
 from icestake.stake.ledger.exchange import Exchange, Synced
 from icestake.stake.ledger.overhearing import Overhearer
@@ -71,7 +70,6 @@ class Ledger:
         self._result = Synced([], [], [])
         self._lone: Sequence[Reading] = ()
         self._untold = untold.Untold(own_address)
-        self._old_rows: dict[Reading, float] = {}  # of a field log, and until when each waits to be given back
         self._failing = self._has_met = False
         self._saved_delivery = b""
         self._taken = True  # something may be waiting for a commit
@@ -95,13 +93,10 @@ class Ledger:
         """
         if self.load.behind and self.backlog and not self.means.twins:
             return
-        if reading.b != self._own and 0 <= reading.range_m <= packing.MAX_RANGE_M:
+        if reading.a != reading.b and 0 <= reading.range_m <= packing.MAX_RANGE_M:
             self._taken, self.idle_until_s = True, -math.inf
             rounded = reading._replace(range_m=round(reading.range_m * 100) / 100)
-            if (due_s := self._given_back_s(rounded)) > self._now_s:
-                self._old_rows[rounded] = due_s
-            else:
-                self._attempt(lambda exchange: exchange.measured(rounded))
+            self._attempt(lambda exchange: exchange.measured(rounded))
 
     def submit(self, now_s: float, key: str, peer: int, range_m: float, may_date: bool = True) -> bool:
         """Takes a reading from outside, to be synced in the next wake. True once it is acknowledged.
@@ -201,9 +196,6 @@ class Ledger:
     def sync(self, now_s: float) -> Synced:
         """Acts on everything taken since the last call, in at most one commit."""
         self._now_s = now_s
-        for row in [row for row, due_s in self._old_rows.items() if due_s <= now_s]:
-            del self._old_rows[row]
-            self.record(row)
         if self._taken or self._failing or self._inbox or self._doubts:
             self._taken = False
             self._attempt(self._sync)
@@ -365,16 +357,8 @@ class Ledger:
         return self._exchange is not None and self._exchange.spares.is_short
 
     def is_unanswered(self, reading: Reading) -> bool:
-        return reading.b in self._links and reading in self._links[reading.b].offers.owed
-
-    def _given_back_s(self, row: Reading) -> float:
-        """By when bystanders have given back any reading of a field log's row that both its ends may have lost."""
-        twins, stamps = self.means.twins, (self._stamp, self.senders.stamp_of(row.b))
-        if twins is None or not all(stamps):
-            return -math.inf
-        boots_s = [self._now_s - wire.age_s(each, self._now_s, self._round_s) for each in stamps]
-        is_older = row.t_s - twins.apart_s(row.t_s) < min(boots_s) + self._round_s
-        return max(boots_s) + GIVING_BACK_ROUNDS * self._round_s if is_older else -math.inf
+        link = self._links.get(peer_of(reading, self._own))
+        return link is not None and reading in link.offers.owed
 
     def _is_rested(self, now_s: float, rounds: float = ANNOUNCE_ROUNDS) -> bool:
         return now_s >= self._composed_s + rounds * self._round_s
@@ -403,9 +387,7 @@ class Ledger:
         is_busy = self._announcements or self._failing or self._taken or self._doubts or load.saving
         is_busy = is_busy or any(link.tries <= self.means.tries for link in self._links.values())
         if exchange and not is_busy and exchange.outbox.urgency(now_s) == NOTHING:
-            quiet_s = min(
-                exchange.outbox.quiet_until_s, exchange.spares.due_s, self._rota.due_s, *self._old_rows.values()
-            )
+            quiet_s = min(exchange.outbox.quiet_until_s, exchange.spares.due_s, self._rota.due_s)
             self.idle_until_s = min(quiet_s, self.copies.due_s, self._roll_call.due_s, load.rises_s)
 
     def _between_wakes(self, act: Callable[[Exchange], bool]) -> bool:
@@ -449,12 +431,8 @@ class Ledger:
                     each for each in records if isinstance(each, wire.Spare) and (is_followed or not each.is_local)
                 ]
                 overheard += self.overhearer.hear(sender, records) if is_followed else ()
-                if self.means.twins and self._stamp:
-                    self._take_given_back(exchange, records, heard_s)
-            if met := {sender for sender, *_, news in self._inbox if news in (News.MET, News.RESTARTED)}:
+            if any(news in (News.MET, News.RESTARTED) for *_, news in self._inbox):
                 exchange.spares.say_again(self._now_s)
-                if self.means.twins and (restarted := met - self.senders.unbroken(self._now_s)):
-                    exchange.spares.give_back(restarted, self._now_s)
             if not exchange.is_stuck:
                 self._commit(exchange)
                 self.overhearer.codes += exchange.take_answered()
@@ -463,11 +441,6 @@ class Ledger:
             self._pay_doubts(exchange)
             for peer, theirs in cursors.items():
                 exchange.take_cursor(peer, theirs, self._now_s)
-
-    def _take_given_back(self, exchange: Exchange, records: list[wire.Record], heard_s: float) -> None:
-        told = (each for spare in records if isinstance(spare, wire.Spare) for each in spare.readings)
-        lost = [each for each in told if self._own in each[:2] and exchange.take_given_back(each, heard_s)]
-        self._doubt(peer_of(each, self._own) for each in lost)
 
     def _doubt(self, peers: Iterable[int]) -> None:
         self._doubts = dict.fromkeys(sorted(peers), False) | self._doubts

@@ -252,7 +252,8 @@ class Log:
 
     def _date(self, entry: Entry) -> None:
         """An offer without an answer does not show that the peer was there."""
-        if entry[:2] not in self.unconfirmed or entry[:2] in self._settled or entry.reading.a == entry.peer:
+        is_theirs = entry.reading.a == entry.peer and not entry.is_offered_by(self._own)
+        if entry[:2] not in self.unconfirmed or entry[:2] in self._settled or is_theirs:
             tally = self.tallies[entry.peer]
             tally.newest_s = max(tally.newest_s, entry.reading.last_s)
 

@@ -176,12 +176,11 @@ class Ranger:
 
     def _take_logged(self, peer: Peer, now_s: float, logged: Logged) -> bool:
         """A row of a field log is a reading of its own time. The other end may have been handed it too."""
-        t_s, range_m = now_s - logged.age_s, float(logged)
-        reading = Reading(self._neighbours.address, peer.address, float(round(t_s)), range_m)
+        reading, range_m = logged.reading(self._neighbours.address, peer.address), float(logged)
         is_held = any(Twins(self._model.sheet.radio).match(each, reading) for each in peer.readings)
         if is_held or not self._neighbours.plausible(range_m):
             return False
-        if t_s >= self._booted_s:  # an earlier one cannot show where the stake stands now
+        if now_s - logged.age_s >= self._booted_s:  # an earlier one cannot show where the stake stands now
             self.results.append((peer, range_m))
         interval = self._interval(peer, now_s)
         interval.probe_s, interval.due_s, interval.slot_s = math.inf, None, self._next_slot_s(peer, now_s)
