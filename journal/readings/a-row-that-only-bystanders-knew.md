@@ -1,5 +1,7 @@
 # A field log's row had a reading that only bystanders knew
 
+[One name for a row](a-row-has-one-name.md) has since replaced this design.
+
 **Problem.** Both ends of a link lose their disks, and are handed its newest row again. [Twins are refused](a-row-stored-twice.md) only by an end that holds the first reading, so they made a second, while their neighbours kept the first.
 An independent reader (a model) found that. The test had excused it. Without the excuse it fails on four seeds of four.
 
