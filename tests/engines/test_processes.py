@@ -194,13 +194,12 @@ def test_a_real_stake_takes_less_than_a_machine_must_have_for_it(own_bytes):
     assert own_bytes < STAKE_BYTES + TWIN_MEMORY_BYTES
 
 
-@pytest.fixture(scope="module")
-def live(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("live")
+@pytest.fixture
+def live(tmp_path):
     faults = [fault("crash", 0, FOREVER_S, 8), fault("pause", 30, FOREVER_S, 9)]
-    with launch(folder, line(10), "--speedup", 1200, duration_s=FOREVER_S, fault=faults) as run:
-        answer(folder / "run", "s0", after_s=120)
-        yield SimpleNamespace(run=folder / "run", launched=run, ids=[f"s{n}" for n in range(10)])
+    with launch(tmp_path, line(10), "--speedup", 1200, duration_s=FOREVER_S, fault=faults) as run:
+        answer(tmp_path / "run", "s0", after_s=120)
+        yield SimpleNamespace(run=tmp_path / "run", launched=run)
 
 
 def test_ask_is_answered_by_the_stakes_own_process_with_a_row_of_the_record(live):
@@ -229,7 +228,6 @@ def test_ask_is_answered_by_the_stakes_own_process_with_a_row_of_the_record(live
     ],
 )
 def test_clients_are_told_the_cause(live, arguments, cause):
-    client.collect(live.run)  # or a stake that has filled up meanwhile would name that cause
     with timeout_once_told(cause, 2) as timeout_s:
         result = cli(arguments[0], live.run, *arguments[1:], "--timeout", timeout_s)
     assert result.exit_code == (75 if arguments[-1] in ("paused", "crashed") else 2)
@@ -254,12 +252,10 @@ def test_submitted_readings_are_on_both_disks_and_in_the_record_once(live):
         on_disks = held([live.run], [a, b])
         assert on_disks[a, key] == on_disks[b, key] == 40.125 + n % 12
 
-    client.collect(live.run)  # the run has gone on for as long as other tests took, and its stakes fill up
     with ThreadPoolExecutor(36) as pool:
         list(pool.map(submit, range(36)))
     taped = [ack["reading"] for ack in acks(live.run) if ack["reading"].startswith("tape")]
     assert sorted(taped) == sorted(f"tape {n}" for n in range(12))
-    client.collect(live.run)  # reading the disks 36 times at once can take over a day of the survey
     assert cli("submit", live.run, "s0", "s1", "-0.5", "--reading", "negative", "--timeout", 120).exit_code == 0
     for other in (("s0", "s1", 7), ("s3", "s4", 40.125)):
         assert "already names another reading" in cli("submit", live.run, *other, "--reading", "tape 0").output
@@ -271,7 +267,6 @@ def test_of_rivals_for_one_key_exactly_one_is_acknowledged(live):
             client.submit(live.run, f"s{n % 3 * 2}", f"s{n % 3 * 2 + 1}", 30.0 + n, f"rival {n // 3}", 120)
             return f"rival {n // 3}", 30.0 + n
 
-    client.collect(live.run)
     with ThreadPoolExecutor(30) as pool:
         winners = sorted(filter(None, pool.map(submit, range(30))))
     assert [key for key, _ in winners] == [f"rival {n}" for n in range(10)]
