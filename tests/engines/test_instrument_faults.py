@@ -6,6 +6,7 @@ import pytest
 from icestake.record.alarms import standing_alarms
 from icestake.record.check import check_runs
 from icestake.world.builtin import Layout, survey
+from tests.engines.host import patient
 from tests.engines.host.support import Launched, acks, estimates
 
 
@@ -26,7 +27,7 @@ def test_faults_of_instruments_strike_real_processes(tmp_path):
         )
     ]
     path = drawn.write(tmp_path)
-    with Launched(tmp_path / "output.txt", "run", path, "--out", tmp_path / "run", module="icestake") as run:
+    with Launched(tmp_path / "output.txt", "run", path, "--out", tmp_path / "run", module=patient.MODULE) as run:
         run.process.wait(600)
     report = check_runs(tmp_path / "run", central=False)
     assert report.run.complete and report.promises["widening"].holds and report.promises["budget"].holds

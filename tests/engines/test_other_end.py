@@ -10,6 +10,7 @@ import pytest
 
 from icestake.engines.host import client
 from icestake.errors import UserError
+from tests.engines.host import attended
 from tests.engines.host.support import Launched, answer, held
 from tests.world.support import fault, write
 
@@ -45,13 +46,14 @@ def crew(run, asker):
 
 
 @pytest.mark.parametrize("back", [WIPE + 20, WIPE + 110], ids=["while it catches up", "when it is full"])
-def test_a_key_that_the_other_end_called_saved_outlives_that_ends_disk(tmp_path, back):
+def test_a_key_that_the_other_end_called_saved_outlives_that_ends_disk(tmp_path, monkeypatch, back):
     stakes = [{"x": x, "y": y, "gps": int(row > 4)} for row, (x, y) in enumerate(PLACES)]
     faults = [fault("crash", DOWN * ROUND_S, (back - DOWN) * ROUND_S, *ASKERS)]
     faults += [fault("crash", WIPE * ROUND_S, ROUND_S, HUB, disk="empty")]
     keys = {"duration_s": (back + 70) * ROUND_S, "radio": {"outage_share": 0}, "fault": faults}
     scenario, run = write(tmp_path / "scenario", stakes, {}, **keys), tmp_path / "run"
-    launched = Launched(tmp_path / "log", "run", scenario, "--out", run, "--speedup", SPEEDUP, module="icestake")
+    monkeypatch.setenv(attended.UNTIL, str(back))
+    launched = Launched(tmp_path / "log", "run", scenario, "--out", run, "--speedup", SPEEDUP, module=attended.MODULE)
     with launched, ThreadPoolExecutor(10) as pool:
         answer(run, "s1", 30 * ROUND_S)
         saved = set().union(*pool.map(partial(crew, run), ASKERS))

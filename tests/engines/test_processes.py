@@ -7,6 +7,7 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from itertools import pairwise
 from pathlib import Path
 from types import SimpleNamespace
@@ -24,6 +25,7 @@ from icestake.storage.salvage import salvage
 from icestake.storage.sqlite import disk_path, read_disk
 from icestake.world.builtin import Layout, survey
 from icestake.world.scenario import load_scenario
+from tests.engines.host import patient
 from tests.engines.host.support import (
     PATIENCE_S,
     Launched,
@@ -51,6 +53,11 @@ def launch(folder, stakes, *options, out="run", **keys):
 
 def cli(*arguments):
     return CliRunner().invoke(main, list(map(str, arguments)))
+
+
+@pytest.fixture
+def impatient(monkeypatch):
+    monkeypatch.setenv(patient.IMPATIENT, "")
 
 
 def test_stakes_wake_and_hear_exactly_as_the_world_says_through_every_fault(tmp_path):
@@ -97,7 +104,7 @@ def test_crashes_end_the_process_and_change_the_disk(tmp_path):
     assert 500 < max(reading.t_s for reading in old) <= 900
 
 
-def test_a_stake_that_fails_or_hangs_holds_up_nobody(tmp_path):
+def test_a_stake_that_fails_or_hangs_holds_up_nobody(tmp_path, impatient):
     stakes = line(4)
     stakes[1]["id"], stakes[2]["id"] = "faulty", "sleepy"
     with launch(tmp_path, stakes, duration_s=10 * ROUND_S) as run:
@@ -109,7 +116,7 @@ def test_a_stake_that_fails_or_hangs_holds_up_nobody(tmp_path):
     assert "RuntimeError: a bug in the stake" in (tmp_path / "run" / "host.log").read_text()
 
 
-def test_a_stake_that_hangs_for_good_is_named_and_restarted(tmp_path):
+def test_a_stake_that_hangs_for_good_is_named_and_restarted(tmp_path, impatient):
     stakes = line(2)
     stakes[1]["id"] = "sleepy"
     with launch(tmp_path, stakes, "--speedup", 60, duration_s=FOREVER_S):
@@ -118,7 +125,7 @@ def test_a_stake_that_hangs_for_good_is_named_and_restarted(tmp_path):
     assert "'sleepy' will be restarted" in (tmp_path / "run" / "host.log").read_text()
 
 
-def test_an_impossible_speedup_costs_time_only(tmp_path):
+def test_an_impossible_speedup_costs_time_only(tmp_path, impatient):
     stakes = line(6)
     stakes[2]["id"] = "slow once"
     with launch(tmp_path, stakes, "--speedup", 1e9, duration_s=20 * ROUND_S) as run:
@@ -289,7 +296,13 @@ def test_a_stake_killed_or_frozen_from_outside_comes_back_with_an_empty_inbox(li
 
 
 def test_one_machine_uses_no_network_and_stakes_hold_only_their_own_files(live):
-    unix = {f"socket:[{entry.split()[6]}]" for entry in Path("/proc/net/unix").read_text(errors="replace").splitlines()}
+    def are_unix(sockets):
+        table = Path("/proc/net/unix").read_text(errors="replace")
+        return set(sockets) <= {f"socket:[{entry.split()[6]}]" for entry in table.splitlines()}
+
+    def holds_only_its_own(pid, stake):
+        files = (file for file in open_in(pid) if not file.startswith("socket:"))
+        return all(file.endswith("/disks") or f"/disks/{stake}-" in file for file in files)
 
     def open_in(pid):
         files = []
@@ -299,17 +312,11 @@ def test_one_machine_uses_no_network_and_stakes_hold_only_their_own_files(live):
         return files
 
     for pid, name in live.launched.family().items():
-        files = open_in(pid)
-        for _ in range(3):  # a stake opens some for a moment, such as its own page map
-            time.sleep(0.1)
-            still = open_in(pid)
-            files = [file for file in files if file in still or file.startswith("socket:")]
-        sockets = [file for file in files if file.startswith("socket:")]
-        assert set(sockets) <= unix
+        sockets = [file for file in open_in(pid) if file.startswith("socket:")]
+        eventually(partial(are_unix, sockets))  # a reader can miss a row while other programs' rows come and go
         if name.startswith("stake "):
             assert len(sockets) == 1
-            others = [file for file in set(files) - set(sockets) if f"/disks/{name[6:]}-" not in file]
-            assert all(file.endswith("/disks") for file in others), others
+            eventually(partial(holds_only_its_own, pid, name[6:]))  # it opens some for a moment, such as its page map
             assert len(os.listdir(f"/proc/{pid}/task")) == 1
             assert "pydantic" not in Path(f"/proc/{pid}/maps").read_text()  # which any reader of scenarios loads
 
@@ -322,7 +329,7 @@ def test_real_stakes_read_live_altimeters_and_pay_for_their_answers(tmp_path):
     scenario = write(tmp_path / "scenario", stakes, {}, duration_s=1800, terrain=terrain, ranging={"answer_bytes": 7})
     for engine in ("processes", "sim"):
         arguments = "run", scenario, "--out", tmp_path / engine, "--engine", engine
-        with Launched(tmp_path / "output.txt", *arguments, module="icestake") as run:
+        with Launched(tmp_path / "output.txt", *arguments, module=patient.MODULE) as run:
             run.finish()
         sizes = Record(tmp_path / engine).table("traffic")["bytes"].to_pylist()
         errors_m = [abs(complex(row["x"] - 41, row["y"])) for row in estimates(tmp_path / engine)["s1"][-10:]]

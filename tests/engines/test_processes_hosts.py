@@ -22,6 +22,7 @@ from icestake.engines.host.share import Share
 from icestake.engines.host.transport import packets
 from icestake.errors import LaterError, UserError
 from icestake.record.folders import refuse_other_runs
+from icestake.record.machines import reports_in
 from icestake.record.reader import Record
 from icestake.stake.ledger.disk import Changes
 from icestake.storage.collected import collected_parts, read_collected
@@ -29,6 +30,7 @@ from icestake.storage.holdings import read_holdings
 from icestake.storage.sqlite import SqliteDisk, disk_path
 from icestake.world.run_folder import load_run_scenario, start_run
 from icestake.world.scenario import load_scenario
+from tests.engines.host import hurried
 from tests.engines.host.support import (
     LOOPBACK,
     PATIENCE_S,
@@ -51,7 +53,6 @@ SPEEDUP = 240
 IDS = [f"s{n}" for n in range(12)]  # four to a host, in order
 FOREVER_S = 600_000
 LOCKSTEP = "tests.engines.host.lockstep_double"
-LOADED_S = 30.0  # the lead for a scenario whose early rounds matter
 
 
 @pytest.fixture
@@ -494,9 +495,13 @@ def test_a_host_that_is_slow_to_boot_publishes_in_the_round_that_it_joined(tmp_p
         assert 0 < first["vy"] <= first["t_s"] < first["vy"] + ROUND_S
 
 
-def test_a_finished_run_has_whole_files_counts_strangers_and_keeps_a_lost_machines_readings(tmp_path):
-    scenario = write(tmp_path / "scenario", line(12), duration_s=100 * ROUND_S)
-    with fleet(tmp_path, scenario, 3, SPEEDUP, lead_s=LOADED_S) as hosts:
+def test_a_finished_run_has_whole_files_counts_strangers_and_keeps_a_lost_machines_readings(tmp_path, monkeypatch):
+    (tmp_path / "ahead").touch()
+    monkeypatch.setenv(hurried.AHEAD, str(tmp_path / "ahead"))
+    with ExitStack() as stack:
+        hosts = Fleet(stack, tmp_path, write(tmp_path / "scenario", line(12), duration_s=FOREVER_S), 3, SPEEDUP)
+        for index in range(3):
+            hosts.start(index, module=hurried.MODULE)
         answer(hosts.runs[0], "s0")
         other_run = packets.seal(packets.run_key("another run"), 0, packets.Packet(packets.Kind.BEAT, 1, 1, 0, b""))
         with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as stranger:
@@ -504,17 +509,22 @@ def test_a_finished_run_has_whole_files_counts_strangers_and_keeps_a_lost_machin
                 stranger.sendto(datagram, (LOOPBACK, hosts.ports[0]))
         answer(hosts.runs[2], "s9")
         client.submit(hosts.runs[2], "s9", "s10", 40.0, "orphan", 120)
+        answer(hosts.runs[1], "s4")
         hosts.hosts[2].kill()
+        hurried.put_forward((FOREVER_S - 60 * ROUND_S - hosts.now_s()) / SPEEDUP)
         for index in (0, 1):
             hosts.hosts[index].finish()
             shutil.rmtree(hosts.data[index])
-        hosts.start(0)
+        hosts.start(0, module=hurried.MODULE)
         hosts.hosts[0].finish()
     assert "already finished" in hosts.hosts[0].output
     assert total(hosts.runs[0], "packets_foreign") == 4
     assert total(hosts.runs[0], "bytes_sent") > 0
     assert not list((hosts.runs[0] / "journal").iterdir())
-    assert Record(hosts.runs[:2]).last_t_s > 97 * ROUND_S
+    (report,) = reports_in(hosts.runs[0])
+    last_s = Record(hosts.runs[0]).last_t_s
+    skipped_s = sum(end_s - max(start_s, last_s) for start_s, end_s in report["skips_s"] if end_s > last_s)
+    assert report["last_s"] == FOREVER_S and last_s + skipped_s > FOREVER_S - 3 * ROUND_S
     assert_durable(hosts.runs[:2], acks(*hosts.runs))
 
 

@@ -2,7 +2,6 @@
 
 import shutil
 import signal
-import socket
 import time
 
 import pytest
@@ -14,7 +13,7 @@ from icestake.errors import UserError
 from icestake.field.status import describe, read_status
 from icestake.record.gathering import gather
 from icestake.record.reader import Record
-from tests.engines.host.support import LOOPBACK, PATIENCE_S, answer, eventually, fleet, held, line
+from tests.engines.host.support import LOOPBACK, PATIENCE_S, PORTS, answer, eventually, fleet, held, line
 from tests.engines.test_retire import FOREVER_S, SPEEDUP, retire
 from tests.world.support import write
 
@@ -25,9 +24,7 @@ def replace(run, *arguments):
 
 
 def start_elsewhere(hosts, index, **options):
-    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as end:
-        end.bind((LOOPBACK, 0))
-        address = f"{LOOPBACK}:{end.getsockname()[1]}"
+    address = f"{LOOPBACK}:{next(PORTS)}"
     for folders in (hosts.runs, hosts.data):
         folders[index] = folders[index].with_name(f"new {folders[index].name}")
     hosts.start(index, "--address", address, **options)
@@ -51,10 +48,12 @@ def test_new_machines_take_the_places_of_a_dead_host_and_a_retired_one_and_the_o
             assert code == 2 and cause in said
 
         hosts.hosts[3].kill()
+        hosts.await_silence(0, 3)
         assert retire(run, 3)[0] == 0
         hosts.hosts[2].kill()
         addresses = {index: start_elsewhere(hosts, index) for index in (2, 3)}
         eventually(lambda: "waiting for word" in hosts.hosts[3].output)
+        hosts.await_silence(0, 2)
         assert replace(run, *(f"{index}={address}" for index, address in addresses.items()), "--switched-off")[0] == 0
         for index, stake in ((2, "s4"), (3, "s6")):
             eventually(lambda: (stake, f"on {index}") in held([hosts.runs[index]], [stake]))  # noqa: B023
@@ -85,6 +84,7 @@ def test_a_spare_runs_no_round_from_before_it_has_the_place_and_the_old_machine_
         answer(old_run, "s4", hosts.now_s() + 120)
         old.process.send_signal(signal.SIGSTOP)
         frozen_s = hosts.now_s()
+        hosts.await_silence(0, 2)
         assert replace(hosts.runs[0], f"2={address}", "--switched-off")[0] == 0
         answer(hosts.runs[0], "s4", hosts.now_s())
         old.process.send_signal(signal.SIGCONT)

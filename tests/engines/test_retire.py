@@ -37,6 +37,7 @@ def test_five_hosts_lose_three_in_turn_and_the_first_is_fenced_when_it_returns(t
 
         for index in (3, 4):
             hosts.hosts[index].kill()
+        hosts.await_silence(0, 3, 4)
         with timeout_once_told("no host is retired yet", 6) as timeout_s:
             code, said = retire(run, 4, "--timeout", timeout_s)
         assert code == 75 and "no host is retired yet" in said and not (run / "retired.json").exists()
@@ -59,6 +60,7 @@ def test_five_hosts_lose_three_in_turn_and_the_first_is_fenced_when_it_returns(t
         shutil.rmtree(hosts.data[1])
         hosts.start(1)
         answer(hosts.runs[1], "s2")
+        hosts.await_silence(0, 2)
         code, said = retire(run, 2)
         assert code == 75 and "icestake unblock" in said  # 1 and 2 may have had the only record of a key
         client.unblock(run)
@@ -81,6 +83,7 @@ def test_readings_does_not_miss_the_folders_of_hosts_that_were_retired_one_at_a_
         for asked, wave in ((0, [5]), (1, [4]), (0, [2, 3])):
             for index in wave:
                 hosts.hosts[index].kill()
+            hosts.await_silence(asked, *wave)
             if len(wave) > 1:  # two of four are most homes of some keys
                 code, said = retire(hosts.runs[asked], *wave)
                 assert code == 75 and "icestake unblock" in said

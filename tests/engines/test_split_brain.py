@@ -37,6 +37,7 @@ def folders(tmp_path_factory):
         hosts.hosts |= {f"old {index}": hosts.hosts[index] for index in RACK}
         (folder / "cut").touch()
         places = [f"{index}={start_elsewhere(hosts, index, module=MODULE)}" for index in RACK]
+        hosts.await_silence(0, *RACK)
         code, said = replace(hosts.runs[0], *places)
         assert code == 2 and "host 3, 4 may only be cut off" in said
         code, said = replace(hosts.runs[0], *places, "--switched-off")

@@ -13,6 +13,7 @@ from icestake.engines.host.pace import Pace
 from icestake.engines.host.share import Share
 from icestake.engines.host.transport.exchange import Exchange
 from icestake.world.schedule import step_start_s
+from tests.engines.host.patient import wait_for_stakes
 
 _STEP, _POLL_S = struct.Struct("q"), 0.002
 
@@ -56,6 +57,7 @@ class Lockstep(Pace):
 
 def keep_in_step():
     supervisor.Pace, Exchange.silent_hosts = Lockstep, lambda _: []
+    wait_for_stakes()
     emulator_process._LEAST_PATIENCE_S = emulator_process._LONG_PATIENCE_S
 
 

@@ -4,13 +4,13 @@ import json
 import os
 import re
 import signal
-import socket
 import subprocess
 import sys
 import time
 from collections import defaultdict
 from contextlib import ExitStack, contextmanager, suppress
 from ipaddress import ip_address
+from itertools import cycle
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import patch
@@ -24,6 +24,7 @@ LAUNCHED_AT = "ICESTAKE_TEST_LAUNCHED_AT"
 ROOT = Path(__file__).parents[3]
 PATIENCE_S = 600.0  # only a guard against a hang
 LOOPBACK = str(ip_address("127.1.0.0") + os.getpid())  # so that no other test takes a port before its host binds it
+PORTS = cycle(range(20_000, 30_000))  # the system picks none of these for a socket that names no port
 
 
 def with_stakes(stake_module, run_host):
@@ -85,16 +86,23 @@ class Launched:
 @contextmanager
 def frozen(*hosts):
     """Stops all their processes, so that a copy of their folders is of one moment."""
-    pids = [pid for host in hosts for pid in host.family()]
-    for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
-    threads = [path for pid in pids for path in Path(f"/proc/{pid}/task").glob("*/stat")]
-    eventually(lambda: all(path.read_text().rpartition(")")[2].split()[0] == "T" for path in threads))
+
+    def send(number):
+        for host in hosts:
+            with suppress(ProcessLookupError):  # it was killed
+                os.killpg(host.process.pid, number)
+
+    def are_stopped():
+        with suppress(OSError):  # a thread has just ended
+            tasks = (task for host in hosts for pid in host.family() for task in Path(f"/proc/{pid}/task").iterdir())
+            return all((task / "stat").read_text().rpartition(")")[2].split()[0] == "T" for task in tasks)
+
+    send(signal.SIGSTOP)
     try:
+        eventually(are_stopped)
         yield
     finally:
-        for pid in pids:
-            os.kill(pid, signal.SIGCONT)
+        send(signal.SIGCONT)
 
 
 def eventually(condition):
@@ -168,11 +176,7 @@ class Fleet:
     def __init__(self, stack, folder, scenario, count, speedup, lead_s=3.0, spares=0):
         self._stack, self._folder, self._scenario, self._speedup = stack, folder, scenario, speedup
         count += spares
-        with ExitStack() as sockets:
-            ends = [sockets.enter_context(socket.socket(socket.AF_INET, socket.SOCK_DGRAM)) for _ in range(count)]
-            for end in ends:
-                end.bind((LOOPBACK, 0))
-            self.ports = [end.getsockname()[1] for end in ends]
+        self.ports = [next(PORTS) for _ in range(count)]
         (folder / "hosts.txt").write_text(
             "".join(f"{LOOPBACK}:{port}{' spare' * (n >= count - spares)}\n" for n, port in enumerate(self.ports))
         )
@@ -189,6 +193,14 @@ class Fleet:
 
     def now_s(self):
         return (time.time() - self.start_at) * self._speedup
+
+    def await_silence(self, asked, *indices):
+        """Until that host calls these dead. Before then, their last packets may be read late and pass for answers."""
+
+        def states():
+            return {client.hosts(self.runs[asked], PATIENCE_S)["hosts"][index]["state"] for index in indices}
+
+        eventually(lambda: states() == {"dead"})
 
     def stop(self):
         """Ends the hosts early, as a launcher would."""
