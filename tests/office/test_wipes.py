@@ -68,7 +68,7 @@ def test_earlier_readings_vouch_for_nothing_until_later_ones_have_come(tmp_path)
 def test_a_stakes_own_history_names_its_wipe(desk):
     devices = SimpleNamespace(data=desk.root / "data", uplink=None)
     outlets = Outlets(SimpleNamespace(told=desk.told[0], devices=devices, office_key=None))
-    outlets.take(2 * HOUR_S, SimpleNamespace(estimate=ESTIMATE, fill=None, alarms=[]), [], wiped_s=5000.0)
+    outlets.take(2 * HOUR_S, SimpleNamespace(estimate=ESTIMATE, fill=None, alarms=[]), [], wipes_s=(5000.0,))
     assert desk.take("data").exit_code == 0 and [row["complete"] for row in desk.rows()["estimates"]] == [False, True]
     assert [each.tolist() for each in Survey([desk.root / "office"]).news.wipes(3 * HOUR_S)] == [[0], [5000.0]]
     assert not desk.rows()["alarms"]

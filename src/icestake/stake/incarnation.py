@@ -4,6 +4,7 @@ import math
 from collections.abc import Sequence
 
 from icestake.stake.bootstrap.anchors import Anchors
+from icestake.stake.clock.logbook import note_hole
 from icestake.stake.clock.timekeeper import Timekeeper
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.flood.relay import Relay
@@ -97,8 +98,10 @@ class Incarnation:
         if not model.replayed:
             relay.subscribe(anchors.disputes.flood, self._hear_disputes)
         blank_s = now_s if ledger.evidence_s is None and now_s >= FIRST_BOOT_ROUNDS * model.round_s else None
-        if clock.timer_s and not (move or ledger.recall(1)):  # it booted without readings, and at another time
-            blank_s = now_s
+        if clock.timer_s and not move:  # it booted at another time, so it has yet to learn how long it was away
+            newest = ledger.recall(1)
+            note_hole(disk, newest[-1].t_s if newest else 0.0, now_s)
+            blank_s = blank_s if newest else now_s
         wipe = blank_s, config.just_planted or config.is_new
         past = self._failure_detector.unheard, move is not None, *wipe
         self._mapper = Mapper(neighbours, alarms, budget, disk, model, seed, "map" not in without, *past)
@@ -120,8 +123,8 @@ class Incarnation:
         parts = neighbours, outbox, ledger, self._crowd, anchors, self.belief, locator.censor, self.displacement
         self._reception = Reception(*parts, self._isolation, locator.slips, model, "particles" not in without)
 
-    def wiped_s(self) -> float:
-        return self._mapper.wiped_s(self._clock.now_s)
+    def wipes_s(self) -> tuple[float, ...]:
+        return self._mapper.wipes_s(self._clock.now_s)
 
     def take_altitude(self, altitude_m: float) -> None:
         self._framer.altitude = code = wire.altitude_code(altitude_m)

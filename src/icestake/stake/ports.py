@@ -346,8 +346,8 @@ class StakeLike(Protocol):
         """The survey's time at the last wake, which may not be that of the stake's clock."""
 
     @property
-    def wiped_s(self) -> float:
-        """When it booted with an empty disk, while its links may lack their past. Otherwise minus infinity."""
+    def wipes_s(self) -> tuple[float, ...]:
+        """When it booted with a disk that was empty, or may have been old, while its links may lack their past."""
 
     def read_gauges(self, gauges: Gauges) -> None:
         """Comes just before `listen`, if the altimeter is live, answers to ranging have a cost, or it has a battery."""

@@ -58,8 +58,8 @@ class Stake:
         return self._clock.now_s
 
     @property
-    def wiped_s(self) -> float:
-        return self.life.wiped_s()
+    def wipes_s(self) -> tuple[float, ...]:
+        return self.life.wipes_s()
 
     @property
     def clock(self) -> Timekeeper:
@@ -158,7 +158,7 @@ class Stake:
             if life.read:
                 self._reporter.take_readings(life.read)
                 life.read = []
-            self._reporter.wiped_s = life.wiped_s()
+            self._reporter.wipes_s = life.wipes_s()
             is_heard = not self.timetable or self.timetable.is_heard(self._clock.timer_s)
             output = self._reporter.speak(now_s, output, life.ledger, life.neighbours, is_heard)
         relay.demand()

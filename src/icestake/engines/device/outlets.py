@@ -37,13 +37,13 @@ class Outlets:
     def receipts(self) -> list[bytes]:
         return self._uplink.spool.new_receipts() if self._uplink else []
 
-    def take(self, now_s: float, output: Output, fixes: Sequence[Fix], wiped_s: float = -math.inf) -> None:
+    def take(self, now_s: float, output: Output, fixes: Sequence[Fix], wipes_s: tuple[float, ...] = ()) -> None:
         """In survey time. An estimate is kept hourly, with each alarm, and if its reach halves or doubles."""
         if now_s < self._now_s - MOST_AHEAD_S:  # the stake has taken its neighbours' time
             for outlet in filter(None, (self._history, self._uplink)):
                 outlet.spool.set_aside_after(now_s + MOST_AHEAD_S)
             self._hour, self._account = None, Account(self._own)
-        self._now_s, self._account.wiped_s = now_s, wiped_s
+        self._now_s, self._account.wipes_s = now_s, wipes_s
         self._fill = self._fill if output.fill is None else output.fill
         kept, now_m = [pack_fix(self._own, fix) for fix in fixes], reach_m(output.estimate)
         self._account.take(now_s, output.alarms)

@@ -223,7 +223,7 @@ class Station:
         self._status.take(timer_s, output)
         if self.outlets:
             dated = [each._replace(t_s=each.t_s + stake.now_s - now_s) for each in fixes]
-            self.outlets.take(stake.now_s, output, dated, stake.wiped_s)
+            self.outlets.take(stake.now_s, output, dated, stake.wipes_s)
             stake.take_receipts(receipts := self.outlets.receipts())
             if receipts:
                 self._rest.rouse(timer_s)

@@ -15,12 +15,22 @@ from icestake.stake.radio.bucket import given_s
 LEASE_ROUNDS = 20  # an entry is written at least this often
 UNKNOWN_DOWNTIME_S = 365 * DAY_S  # the longest that is allowed for
 MOST_CLOCK_ERROR_S = 150.0  # clocks that are worse than this are not trusted to agree
+BRIEF_HOLE_S = 600.0  # a disk that is no older can lack only links that had hardly begun, as after any reboot
 _SLOT = "clock"
 _ENTRY = struct.Struct("<7d")
 _WAKE = struct.Struct("<2d")
 _LEAD = Slot("clock lead", "<d")
 UNPROVEN = Slot("unproven evidence", "<?")  # it has a row while the newest evidence bears a date that nothing proved
 BEHIND = Slot("epoch behind", "<?")  # likewise while the epoch has yet to catch up with a later time that was taken
+HOLES = Slot("holes", "<3d")  # that may yet matter
+
+
+class Hole(NamedTuple):
+    """A time of which the disk knows nothing. The stake was off, or else the disk is an old copy."""
+
+    from_s: float  # minus infinity for an empty disk
+    to_s: float
+    heard_s: float  # the same, or the earlier time from before which a neighbour has forgotten its links
 
 
 class Entry(NamedTuple):
@@ -81,6 +91,19 @@ def _last_wake_s(disk: Disk, last: Entry) -> float:
     return -math.inf
 
 
+def holes_on(disk: Disk) -> list[Hole]:
+    return [Hole(*each) for each in HOLES.load(disk)]
+
+
+def note_hole(disk: Disk, from_s: float, now_s: float) -> None:
+    """Any that ends later was dated by a wrong clock, and now ends here."""
+    stored = holes_on(disk)
+    holes = [Hole(*(min(t_s, now_s) for t_s in each)) for each in stored]
+    holes += [Hole(from_s, now_s, now_s)] * (now_s - from_s > BRIEF_HOLE_S)
+    if holes != stored:
+        HOLES.store(disk, holes)
+
+
 def at_boot(disk: Disk, clock_s: float, model: Model, tolerance_s: float, budget_s: float) -> tuple[Entry, bool]:
     """A life's first entry, and whether its time is only a guess because the clock has been set back.
 
@@ -89,6 +112,7 @@ def at_boot(disk: Disk, clock_s: float, model: Model, tolerance_s: float, budget
     """
     lease_s = LEASE_ROUNDS * model.round_s
     last, evidence_s = _load(disk), stored_evidence_s(disk)
+    is_first = last is None
     if last is None:
         last = Entry(-tolerance_s, 0.0, 0.0, 0.0, 0.0, budget_s, math.inf)
     else:
@@ -102,5 +126,7 @@ def at_boot(disk: Disk, clock_s: float, model: Model, tolerance_s: float, budget
     possible_s = [offset_s for offset_s in offsets_s if clock_s + offset_s >= earliest_s]
     offset_s = min(possible_s, default=max(floor_s, 0.0) + lease_s - clock_s)
     now_s = clock_s + offset_s
+    if not is_first:  # before the new entry covers it up
+        note_hole(disk, earliest_s, now_s)
     entry = last._replace(time_s=now_s, offset_s=offset_s, first_s=min(last.first_s, now_s))
     return entry, not possible_s

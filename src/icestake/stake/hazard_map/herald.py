@@ -62,6 +62,8 @@ class Herald:
     def speak(self, now_s: float, is_hushed: bool) -> bool:
         """Returns whether it has sent a frame. While readings are at risk, the map `is_hushed`."""
         self._review_place(now_s)
+        if self._amnesia.is_asking(now_s):
+            self.owe_gaps(now_s)
         if self._cracks.has_gaps and self._gaps_s == math.inf:
             self._gaps_s = now_s
         send, standing = self._sender.send, self._own.standing
@@ -92,7 +94,7 @@ class Herald:
         if (most := min(self._sender.room(Priority.WORD) // WORD.size - 1, MOST_RECORDS)) <= 0:
             return False
         body = self._cracks.gaps(most)
-        body += self._amnesia.record() * (len(body) < most * WORD.size)
+        body += self._amnesia.tell(most - len(body) // WORD.size)
         body += self._witness.reminders(most - len(body) // WORD.size)
         self._retells = max(self._retells - 1, 0)
         rounds = RETELL_ROUNDS if self._retells else TELLING_ROUNDS if self._cracks.has_gaps else math.inf

@@ -76,8 +76,8 @@ class Mapper:
     def is_on_duty(self) -> bool:
         return bool(self.sweeper.duties)
 
-    def wiped_s(self, now_s: float) -> float:
-        return self._amnesia.wiped_s(now_s)
+    def wipes_s(self, now_s: float) -> tuple[float, ...]:
+        return self._amnesia.wipes_s(now_s)
 
     def sift(self, heard: Sequence[Frame]) -> Sequence[Frame]:
         """Keeps the map's frames, and returns the rest."""
@@ -205,7 +205,7 @@ class Mapper:
 
     def _owes_reminder(self, tag: int) -> bool:
         """To a stake that has restarted, and may have lost its disk."""
-        return self._witness.hear_recant(tag) or self._cracks.is_open_to(tag) or bool(self._amnesia.record())
+        return self._witness.hear_recant(tag) or self._cracks.is_open_to(tag) or self._amnesia.is_blind
 
     def _note_pulse(self, tag: int | None, arrived_s: float, has_spares: bool = True) -> None:
         for address, peer in self._neighbours.peers.items():
@@ -223,7 +223,8 @@ class Mapper:
         if kind == frames.GAPS and len(body) % WORD.size == 0:
             self._cracks.hear(now_s, body)
             self._witness.hear(now_s, body)
-            self._amnesia.hear(body)
+            if self._amnesia.hear(now_s, body):
+                self.herald.owe_gaps(now_s)
             if now_s < self._amnesia.reminded_until_s:
                 self._cracks.hear_reminders(now_s, body)
         elif kind == frames.CHECK:  # its sender needs to know which of the links that fail still carry frames

@@ -1,6 +1,5 @@
-"""The news of a stake that bars ground, or that the office may lack: its alarms, its steps and its last wipe."""
+"""The news of a stake that bars ground, or that the office may lack: its alarms, its steps and its wipes."""
 
-import math
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 
@@ -17,7 +16,9 @@ class Account:
         self._own, self._is_saved = own_address, True
         self._alarms: dict[Alarm, float] = {}  # when each was last raised, and cleared since
         self.readings: dict[Reading, None] = {}  # that show a link leaving its trend
-        self.wiped_s = -math.inf  # when it lost its disk, while its links may lack their past
+        self.wipes_s: tuple[
+            float, ...
+        ] = ()  # when its disk was empty or may have been old, while links may lack a past
 
     @property
     def has_opening(self) -> bool:
@@ -44,8 +45,7 @@ class Account:
         """The office goes by whole seconds. So a link's readings of one count once, and a clear follows its alarm."""
         named = {(min(each.last_s, now_s) // 1, peer_of(each, self._own)) for each in self.readings}
         items = [Item(*each, READ, True) for each in sorted(named)]
-        if self.wiped_s > -math.inf:
-            items.append(Item(min(self.wiped_s, now_s), self._own, WIPED, True))
+        items += [Item(each, self._own, WIPED, True) for each in sorted({min(t_s, now_s) // 1 for t_s in self.wipes_s})]
         for alarm, t_s in self._alarms.items():
             cleared_s = self._alarms.get(alarm._replace(raised=False), now_s + 1) if alarm.raised else now_s + 1
             items.append(Item(min(t_s, cleared_s - 1), *alarm))

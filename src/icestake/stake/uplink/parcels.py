@@ -22,7 +22,7 @@ _LINK_BYTES = ADDRESS_BYTES + 1
 
 
 class Item(NamedTuple):
-    """A change of an alarm; a reading by its last result's time and its other end; or a boot with an empty disk."""
+    """A change of an alarm; a reading by its last result's time and its other end; or a boot that lost its past."""
 
     t_s: float
     about: int

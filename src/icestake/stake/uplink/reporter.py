@@ -56,7 +56,7 @@ class Reporter:
         self._arrived: list[bytes] = []
         self._fill: float | None = None
         self.charge: float | None = None
-        self.wiped_s = -math.inf  # as in `Account`
+        self.wipes_s: tuple[float, ...] = ()  # as in `Account`
         self._now_s = self._receipted_s = self._repeated_s = math.inf
 
     @property
@@ -102,9 +102,9 @@ class Reporter:
             calls.call(self._agenda.mesh_s, quiet_s <= max(UPLINK_S, UPLINK_ROUNDS * self._model.round_s))
         if output.alarms:
             self._note_alarms(output)
-        if self.wiped_s > self._account.wiped_s:
+        if any(each not in self._account.wipes_s for each in self.wipes_s):
             self._voucher.note_wipe(now_s)
-        self._account.wiped_s = self.wiped_s
+        self._account.wipes_s = self.wipes_s
         self._account.save(self._disk)
         sent: list[bytes] = []
         if calls.distance is not None:

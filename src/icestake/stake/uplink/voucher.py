@@ -63,7 +63,7 @@ class Voucher:
             self._alarmed_s = now_s
 
     def note_wipe(self, now_s: float) -> None:
-        """A stake whose clock was lost with its disk learns of that late, and may have sent standings without it."""
+        """A stake whose disk was old, or whose clock was lost, learns of that late, and may have sent standings."""
         if self._told:
             self.note_news(now_s, may_bar=True, is_alarm=False)
 

@@ -1,14 +1,18 @@
-"""A link whose ends have both lost their disks has no earlier range, so a gap that it crosses would never show.
+"""A link whose ends have both forgotten it has no earlier range, so a gap that it crosses would never show.
 
-An empty disk counts as wiped unless the stake is told that it is new. One with two such links is *blind* until their
-histories are back, however long that takes. See journal/handhelds/a-wipe-hid-a-gap-after-a-day.md.
+A stake cannot tell a power cut from an old copy of its disk, or from an empty one: each leaves a *hole*, a time of
+which the disk knows nothing. A link that begins after a hole may be forgotten, until its history is back or its far end
+says that it had no hole then. A stake with enough such links is *blind*, however long that takes.
+See journal/handhelds/an-old-disk-is-a-long-outage.md.
 """
 
 import contextlib
 import math
 from collections.abc import Iterable
+from typing import NamedTuple
 
-from icestake.stake.integrity.gaps.records import blindness, blindness_in
+from icestake.stake.clock.logbook import HOLES, Hole, holes_on
+from icestake.stake.integrity.gaps import records
 from icestake.stake.integrity.gaps.tears import FEWEST_TORN
 from icestake.stake.ledger.disk import Disk, DiskError, peer_of
 from icestake.stake.ledger.slot import Slot, store
@@ -17,67 +21,131 @@ from icestake.stake.radio.neighbours import Neighbours
 
 CROSSED_SHARE = 0.2  # of its links: a gap beside a stake crosses more, and in a crowd some links are always new
 NEW_DISK_S = DAY_S  # a link that begins so long after the stake's first new one is new, and not forgotten
+ASKING_S = 900.0  # until a blind stake asks its neighbours again. The waits double
+ANSWERS = 3  # tellings of its own last hole, each time that it is asked
 _NEVER = -math.inf
-_WIPE, _HEARD = Slot("amnesia until", "<d"), Slot("blind since", "<d")  # the first is `NEW_DISK_S` after the wipe
+_WHOLE = Slot("whole since", "<d")  # the end of its last hole. A stake that was told that it is new has a row too
+_PEERS = Slot("peers whole since", "<Qd")
+
+
+class _Doubt(NamedTuple):
+    hole: Hole
+    links: int  # that may be forgotten
+    blind_since_s: float  # or infinity
+    until_s: float  # no link that begins later counts
 
 
 class Amnesia:
     def __init__(self, neighbours: Neighbours, disk: Disk, blank_s: float | None, is_new: bool = False) -> None:
         """`blank_s` is the time if the stake has begun without readings, and an earlier life could have had some."""
         self._neighbours, self._disk = neighbours, disk
-        stored = _WIPE.load(disk)
-        self._wiped_s = min(stored, default=(_NEVER,))[0] - NEW_DISK_S
-        self._heard_s = min(_HEARD.load(disk), default=(math.inf,))[0]  # the oldest wipe that a neighbour is blind from
-        self._first_s: dict[int, float] = {}  # of each link's readings, by address
-        self.reminded_until_s = max(self._wiped_s, _NEVER if blank_s is None else blank_s) + NEW_DISK_S  # of its gaps
-        if is_new and not stored:
-            self._keep(_NEVER, math.inf)
-        elif blank_s is not None and stored != [(_NEVER,)]:
-            self._keep(blank_s, self._heard_s)
+        holes, whole = holes_on(disk), _WHOLE.load(disk)
+        if is_new and blank_s is not None:  # its disk may have been started before, in a workshop
+            holes = [each for each in holes if each.from_s == _NEVER]
+        elif blank_s is not None and whole != [(_NEVER,)]:
+            holes = [
+                Hole(_NEVER, blank_s, min([blank_s, *(each.heard_s for each in holes if each.heard_s < each.to_s)]))
+            ]
+        self._whole_s = max([*(each for (each,) in whole), *(each.to_s for each in holes)], default=_NEVER)
+        self._peers_s: dict[int, float] = dict(_PEERS.load(disk))  # the same, by address
+        self._first_s: dict[int, float] = {}  # of each link's readings, likewise
+        self._doubts: list[_Doubt] = []
+        self._ask_s, self._asking_s, self._answers = _NEVER, ASKING_S, 0
+        self.reminded_until_s = max(self._whole_s, _NEVER if blank_s is None else blank_s) + NEW_DISK_S  # of its gaps
+        if holes or is_new:
+            self._keep(holes)
 
     def take(self, readings: Iterable[Reading]) -> None:
-        for reading in readings if self._wiped_s > _NEVER else ():
+        if not self._doubts:
+            return
+        known = dict(self._first_s)
+        for reading in readings:
             if (address := peer_of(reading, self._neighbours.address)) not in self._first_s:
                 self._first_s[address] = self._logged_s(address)
             self._first_s[address] = min(self._first_s[address], reading.t_s)
+        if self._first_s != known:
+            self._doubts = [self._judge(each.hole) for each in self._doubts]
+        if len(self._first_s) > len(known):
+            self._ask_s, self._asking_s = _NEVER, ASKING_S
 
-    def hear(self, body: bytes) -> None:
-        """Takes a neighbour's word. What a blind stake gives back to a wiped one lacks the same past as its own."""
-        if (since_s := blindness_in(body)) < min(self._heard_s, self._wiped_s):
-            self._keep(self._wiped_s, since_s)
+    def hear(self, now_s: float, body: bytes) -> bool:
+        """Takes a neighbour's word, and returns whether it owes an answer.
 
-    def record(self) -> bytes:
-        """For the stake's word, if it is blind."""
-        return blindness(since_s) if (since_s := self._blind_since_s) < math.inf else b""
+        What a blind stake gives back lacks the same past as its own, so links count from that stake's hole too.
+        """
+        since_s, whole_s = records.time_in(body, records.BLIND), records.time_in(body, records.WHOLE)
+        holes = [each.hole for each in self._doubts]
+        heard = [each._replace(heard_s=min(each.heard_s, max(since_s, each.from_s))) for each in holes]
+        own = (each for each in self._first_s if each & records.TAG == records.tag_in(body))
+        whole = {each: whole_s for each in own if whole_s < self._peers_s.get(each, math.inf)}
+        if heard != holes or whole:
+            self._peers_s |= whole
+            self._keep(heard)
+        if is_owed := self._whole_s < records.time_in(body, records.AWAY) < now_s:
+            self._answers = ANSWERS
+        return is_owed
+
+    def is_asking(self, now_s: float) -> bool:
+        """Whether it is time to ask its new links' far ends if they can have forgotten them too."""
+        if not self._doubts or now_s < self._ask_s or self._away_s == math.inf:
+            return False
+        self._ask_s, self._asking_s = now_s + self._asking_s, 2 * self._asking_s
+        return True
+
+    def tell(self, most: int) -> bytes:
+        """The records that follow its word."""
+        since_s = min((each.blind_since_s for each in self._doubts), default=math.inf)
+        times_s = {records.WHOLE: self._whole_s if self._answers else math.inf, records.BLIND: since_s}
+        told = [
+            records.of_time(*each) for each in (times_s | {records.AWAY: self._away_s}).items() if each[1] < math.inf
+        ]
+        self._answers -= bool(self._answers and most > 0)
+        return b"".join(told[:most])
+
+    @property
+    def is_blind(self) -> bool:
+        return any(each.blind_since_s < math.inf for each in self._doubts)
 
     def forgotten_s(self, now_s: float) -> float:
         """If it is blind: a gap may have opened unseen at any time before this. Otherwise minus infinity."""
-        if self._blind_since_s < math.inf:
-            return self._wiped_s
-        if self._wiped_s > _NEVER and self._first_s and now_s >= self._begun_again(self._wiped_s)[1]:
-            self._keep(_NEVER, math.inf)
-        return _NEVER
+        self._settle(now_s)
+        return max((each.hole.to_s for each in self._doubts if each.blind_since_s < math.inf), default=_NEVER)
 
-    def wiped_s(self, now_s: float) -> float:
-        """When it lost its disk, if it is blind or may yet turn out to be. Otherwise minus infinity."""
-        self.forgotten_s(now_s)
-        return self._wiped_s
+    def wipes_s(self, now_s: float) -> tuple[float, ...]:
+        """The ends of its first and last holes that may have taken a link. The office judges each link for itself."""
+        if not self._doubts:
+            return ()
+        self._settle(now_s)
+        ends_s = [each.hole.to_s for each in self._doubts if each.links or each.hole.from_s == _NEVER]
+        return tuple(sorted({min(ends_s), max(ends_s)})) if ends_s else ()
 
     @property
-    def _blind_since_s(self) -> float:
-        least = max(FEWEST_TORN, CROSSED_SHARE * len(self._first_s))
-        wipes_s = (self._heard_s, self._wiped_s) if self._wiped_s > _NEVER else ()
-        return min((each for each in wipes_s if self._begun_again(each)[0] >= least), default=math.inf)
+    def _away_s(self) -> float:
+        """The start of the last hole that makes it blind. No neighbour can speak for all the past of an empty disk."""
+        blind = (each.hole for each in self._doubts if each.blind_since_s < math.inf)
+        return max((each.from_s for each in blind if each.from_s > _NEVER), default=math.inf)
 
-    def _begun_again(self, wiped_s: float) -> tuple[int, float]:
-        """How many links began again after a wipe, and until when any may."""
-        anew_s = [first_s for first_s in self._first_s.values() if first_s >= wiped_s]
-        until_s = min(anew_s, default=wiped_s) + NEW_DISK_S
-        return sum(first_s < until_s for first_s in anew_s), until_s
+    def _settle(self, now_s: float) -> None:
+        left = [each.hole for each in self._doubts if each.blind_since_s < math.inf or now_s < each.until_s]
+        if self._first_s and len(left) < len(self._doubts):
+            self._keep(left)
 
-    def _keep(self, wiped_s: float, heard_s: float) -> None:
-        self._wiped_s, self._heard_s = wiped_s, heard_s
-        store(self._disk, _WIPE.holding([(wiped_s + NEW_DISK_S,)]), _HEARD.holding([(heard_s,)]))
+    def _judge(self, hole: Hole) -> _Doubt:
+        doubted_s = [t_s for each, t_s in self._first_s.items() if self._peers_s.get(each, math.inf) >= hole.from_s]
+        least, links, blind_since_s = max(FEWEST_TORN, CROSSED_SHARE * len(self._first_s)), 0, math.inf
+        for since_s in hole.heard_s, hole.to_s:
+            anew_s = [each for each in doubted_s if each >= since_s]
+            until_s = min(anew_s, default=since_s) + NEW_DISK_S
+            links = max(links, count := sum(each < until_s for each in anew_s))
+            blind_since_s = min(blind_since_s, since_s if count >= least else math.inf)
+        return _Doubt(hole, links, blind_since_s, until_s)
+
+    def _keep(self, holes: list[Hole]) -> None:
+        if not holes:
+            self._first_s, self._peers_s = {}, {}
+        self._doubts = [self._judge(each) for each in holes]
+        whole, peers = _WHOLE.holding([(self._whole_s,)]), _PEERS.holding(self._peers_s.items())
+        store(self._disk, HOLES.holding(holes), whole, peers)
 
     def _logged_s(self, address: int) -> float:
         with contextlib.suppress(DiskError):

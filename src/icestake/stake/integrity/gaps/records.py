@@ -6,7 +6,11 @@ import struct
 WORD = struct.Struct("<IHH")
 TAG = 0xFFFFFF
 _WRAP, _HALF = 1 << 16, 1 << 15
-_BLIND, _MINUTE_S = 0x7FFF, 60.0  # marks a record whose tag is a time, in those units
+# These mark the records whose tag is a time, in minutes:
+BLIND = 0x7FFF  # the sender's links have no readings from before then
+AWAY = 0x7FFE  # its disk knows nothing of some time from then on, so it asks who else's does not
+WHOLE = 0x7FFD  # its disk knows of all the time since then
+_MINUTE_S = 60.0
 _REMINDS = 0x8000  # marks a reminder. The bits below it are those of the reminded stake's tag
 
 
@@ -43,16 +47,17 @@ def suspicion(tag: int, changed: int) -> bytes:
 
 
 def suspicions_in(body: bytes) -> dict[int, int]:
-    return {tag: changed for tag, _, changed in _about_links(body) if 0 < changed < _BLIND}
+    return {tag: changed for tag, _, changed in _about_links(body) if 0 < changed < WHOLE}
 
 
-def blindness(since_s: float) -> bytes:
-    """The sender's links have no readings from before a wipe at that time."""
-    return WORD.pack(min(int(max(since_s, 0.0) / _MINUTE_S), TAG) << 8, 0, _BLIND)
+def of_time(mark: int, t_s: float) -> bytes:
+    """Rounded so that it claims no more than is so."""
+    minutes = min(max(t_s, 0.0) / _MINUTE_S, TAG)
+    return WORD.pack((math.ceil(minutes) if mark == WHOLE else int(minutes)) << 8, 0, mark)
 
 
-def blindness_in(body: bytes) -> float:
-    return min((minutes * _MINUTE_S for minutes, _, mark in _about_links(body) if mark == _BLIND), default=math.inf)
+def time_in(body: bytes, mark: int) -> float:
+    return min((minutes * _MINUTE_S for minutes, _, each in _about_links(body) if each == mark), default=math.inf)
 
 
 def _about_links(body: bytes) -> list[tuple[int, int, int]]:
