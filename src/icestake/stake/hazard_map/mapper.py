@@ -134,6 +134,8 @@ class Mapper:
             self._cracks.hurry(now_s)
         if now_s >= self._cracks.due_s:
             self._look(now_s, estimate)
+        if own.is_usable:
+            self._amnesia.look(now_s, lambda among: self.vicinity.offsets(own.place, among))
         is_sent = bool(sweeper.flood or was_on_duty) and self._sweep(now_s)
         if is_sent:
             herald.note_sent(now_s)

@@ -1,7 +1,7 @@
 """The stakes around one stake, by their own word or by a neighbour's, and where those that do not vouch may stand."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 import numpy as np
@@ -74,9 +74,9 @@ class Vicinity:
         peers = self._neighbours.peers.items()
         return {address & TAG: peer.flat_m * (address & TAG not in self.unranged) for address, peer in peers}
 
-    def offsets(self, own: complex | None) -> dict[int, complex]:
-        """To those peers that have given a place, by address."""
-        known = {address: self.known.get(address & TAG) for address in self._neighbours.peers}
+    def offsets(self, own: complex | None, among: Iterable[int] | None = None) -> dict[int, complex]:
+        """To those peers, or those `among` other stakes, that have given a place. By address."""
+        known = {each: self.known.get(each & TAG) for each in (self._neighbours.peers if among is None else among)}
         return {
             address: apart
             for address, each in known.items()

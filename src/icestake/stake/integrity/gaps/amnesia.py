@@ -6,9 +6,10 @@ says that it had no hole then. A stake with enough such links is *blind*, howeve
 See journal/handhelds/an-old-disk-is-a-long-outage.md.
 """
 
+import cmath
 import contextlib
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from icestake.stake.clock.logbook import HOLES, Hole, holes_on
@@ -17,15 +18,19 @@ from icestake.stake.integrity.gaps.tears import FEWEST_TORN
 from icestake.stake.ledger.disk import Disk, DiskError, peer_of
 from icestake.stake.ledger.slot import Slot, store
 from icestake.stake.ports import DAY_S, Reading
-from icestake.stake.radio.neighbours import Neighbours
+from icestake.stake.radio.neighbours import MAX_PEERS, Neighbours
 
 CROSSED_SHARE = 0.2  # of its links: a gap beside a stake crosses more, and in a crowd some links are always new
 NEW_DISK_S = DAY_S  # a link that begins so long after the stake's first new one is new, and not forgotten
 ASKING_S = 900.0  # until a blind stake asks its neighbours again. The waits double
 ANSWERS = 3  # tellings of its own last hole, each time that it is asked
+# A stake in a crowd keeps changing its peers. Along a forgotten gap, its older links leave half the compass empty.
+EMPTY_RAD, ASIDE_RAD = math.radians(120), math.radians(30)  # a sector between them; and a new link from its sides
+PLACED_SHARE, LOOK_S = 0.75, 120.0  # of its peers, before it goes by their bearings; and how often it does
 _NEVER = -math.inf
 _WHOLE = Slot("whole since", "<d")  # the end of its last hole. A stake that was told that it is new has a row too
 _PEERS = Slot("peers whole since", "<Qd")
+_OUTWARD = Slot("outward links", "<Q")
 
 
 class _Doubt(NamedTuple):
@@ -33,6 +38,14 @@ class _Doubt(NamedTuple):
     links: int  # that may be forgotten
     blind_since_s: float  # or infinity
     until_s: float  # no link that begins later counts
+    is_crowded: bool
+
+
+def is_outward(link: complex, older: Iterable[complex]) -> bool:
+    """Whether it leads where none of those does."""
+    turns = [cmath.phase(each / link) % math.tau for each in older]
+    left, right = min(turns, default=math.pi), math.tau - max(turns, default=math.pi)
+    return left + right > EMPTY_RAD and min(left, right) > ASIDE_RAD
 
 
 class Amnesia:
@@ -49,8 +62,9 @@ class Amnesia:
         self._whole_s = max([*(each for (each,) in whole), *(each.to_s for each in holes)], default=_NEVER)
         self._peers_s: dict[int, float] = dict(_PEERS.load(disk))  # the same, by address
         self._first_s: dict[int, float] = {}  # of each link's readings, likewise
+        self._outward = {each for (each,) in _OUTWARD.load(disk)}  # the links of a crowd that count
         self._doubts: list[_Doubt] = []
-        self._ask_s, self._asking_s, self._answers = _NEVER, ASKING_S, 0
+        self._look_s, self._ask_s, self._asking_s, self._answers = _NEVER, _NEVER, ASKING_S, 0
         self.reminded_until_s = max(self._whole_s, _NEVER if blank_s is None else blank_s) + NEW_DISK_S  # of its gaps
         if holes or is_new:
             self._keep(holes)
@@ -84,6 +98,19 @@ class Amnesia:
         if is_owed := self._whole_s < records.time_in(body, records.AWAY) < now_s:
             self._answers = ANSWERS
         return is_owed
+
+    def look(self, now_s: float, offsets_to: Callable[[Iterable[int]], dict[int, complex]]) -> None:
+        """For a stake that is usable."""
+        if now_s < self._look_s or not (holes := [each.hole for each in self._doubts if each.is_crowded]):
+            return
+        self._look_s, peers, offsets = now_s + LOOK_S, self._neighbours.peers, offsets_to(self._first_s)
+        if len(offsets_to(peers)) >= PLACED_SHARE * len(peers):
+            since_s = min(each.heard_s for each in holes)
+            older = [apart for each, apart in offsets.items() if self._first_s[each] < since_s]
+            outward = {each for each, apart in offsets.items() if is_outward(apart, older)}
+            if (outward := outward | (self._outward - offsets.keys())) != self._outward:
+                self._outward = outward
+                self._keep([each.hole for each in self._doubts])
 
     def is_asking(self, now_s: float) -> bool:
         """Whether it is time to ask its new links' far ends if they can have forgotten them too."""
@@ -131,21 +158,25 @@ class Amnesia:
             self._keep(left)
 
     def _judge(self, hole: Hole) -> _Doubt:
-        doubted_s = [t_s for each, t_s in self._first_s.items() if self._peers_s.get(each, math.inf) >= hole.from_s]
-        least, links, blind_since_s = max(FEWEST_TORN, CROSSED_SHARE * len(self._first_s)), 0, math.inf
+        firsts_s, links, blind_since_s = self._first_s, 0, math.inf
+        older = sum(each < hole.heard_s for each in firsts_s.values()) * (hole.from_s > _NEVER)
+        is_crowded = len(firsts_s) > MAX_PEERS and older >= MAX_PEERS / 2
+        doubted = self._outward & firsts_s.keys() if is_crowded else firsts_s
+        doubted_s = [firsts_s[each] for each in doubted if self._peers_s.get(each, math.inf) >= hole.from_s]
+        least = FEWEST_TORN if is_crowded else max(FEWEST_TORN, CROSSED_SHARE * len(firsts_s))
         for since_s in hole.heard_s, hole.to_s:
             anew_s = [each for each in doubted_s if each >= since_s]
             until_s = min(anew_s, default=since_s) + NEW_DISK_S
             links = max(links, count := sum(each < until_s for each in anew_s))
             blind_since_s = min(blind_since_s, since_s if count >= least else math.inf)
-        return _Doubt(hole, links, blind_since_s, until_s)
+        return _Doubt(hole, links, blind_since_s, until_s, is_crowded)
 
     def _keep(self, holes: list[Hole]) -> None:
         if not holes:
-            self._first_s, self._peers_s = {}, {}
+            self._first_s, self._peers_s, self._outward = {}, {}, set()
         self._doubts = [self._judge(each) for each in holes]
         whole, peers = _WHOLE.holding([(self._whole_s,)]), _PEERS.holding(self._peers_s.items())
-        store(self._disk, HOLES.holding(holes), whole, peers)
+        store(self._disk, HOLES.holding(holes), whole, peers, _OUTWARD.holding(zip(sorted(self._outward))))
 
     def _logged_s(self, address: int) -> float:
         with contextlib.suppress(DiskError):
