@@ -9,8 +9,8 @@ The runs were on commits from 293db197 to 72f757ab. The last history of hosts ra
 
 | | find | now |
 | --- | --- | --- |
-| 1 | **Old disks hide a gap from the office.** Of 48 stakes, 24 went back to disks from the moment of their planting, and a gap of 3 m opened among them while they were off. From about 90 rounds later to the end, the office showed the gap as clear, and `route` crossed it with exit 0. That happened on two seeds of three. The central map barred it. | [Open](../../docs/known-issues.md#a-gap-among-stakes-that-go-back-to-old-copies-of-their-disks). |
-| 2 | **They hide it from handhelds too, and need not be blank.** It is enough that the links across the gap are younger than the disks. Two halves first met in round 47, and in round 90 the same 24 went back to disks of round 45. The standing handheld, the driving one and the office all showed the gap as clear until the end, on three seeds of three. With one bank on old disks and the other wiped, the office showed part of it on one seed of three. | Open, under the same entry. The office's route still crossed it after the freeze. |
+| 1 | **Old disks hide a gap from the office.** Of 48 stakes, 24 went back to disks from the moment of their planting, and a gap of 3 m opened among them while they were off. From about 90 rounds later to the end, the office showed the gap as clear, and `route` crossed it with exit 0. That happened on two seeds of three. The central map barred it. | [Fixed since](../handhelds/an-old-disk-is-a-long-outage.md). |
+| 2 | **They hide it from handhelds too, and need not be blank.** It is enough that the links across the gap are younger than the disks. Two halves first met in round 47, and in round 90 the same 24 went back to disks of round 45. The standing handheld, the driving one and the office all showed the gap as clear until the end, on three seeds of three. With one bank on old disks and the other wiped, the office showed part of it on one seed of three. | Fixed with find 1. |
 | 3 | **A slip of 3 m nearly always misses `recovery`.** It did in 28 of the 31 runs with a gap, most of which had other faults too. Regions stay too wide. With the slip alone, on two seeds, median reach was 4.8 and 4.2 m against limits of 3.4 and 3.6. On 3fbb0840 and on 0.10.0, one seed missed by its error and the other held. In return, `honest` had 2 and 8 breaches, where it had 13 and 32. | [Open](../../docs/known-issues.md#small-surveys-miss-recovery). It errs on the safe side. |
 | 4 | The outside audit crashed on any run with a handheld, since it did not read the columns `x` and `y`. | Fixed. The same record was then judged to its end. |
 | 5 | `import --of-this-survey FOLDER` is refused for want of a SOURCE, unless the folder is also given as one. | The manual now says so. |

@@ -87,8 +87,9 @@ def describe(moment: "Moment", ground: "Ground | None" = None) -> None:
         click.echo(f"Their reports are overdue, so their ground is closed until those arrive: {_some(late)}.")
     if ground and moment.forgotten:
         click.echo(
-            "Some neighbours have all lost their disks, or were started late without --planted. Their ground is closed "
-            "until readings from before and since have come, or a crew has inspected it."
+            "Some neighbours have all lost their disks, or may be back on old ones, or were started late without "
+            "--planted. Their ground is closed until readings from before and since have come, or a crew has "
+            "inspected it."
         )
     if len(moment.unpublished):
         click.echo(f"{len(moment.unpublished):,} planted stakes have no estimate in these folders.")

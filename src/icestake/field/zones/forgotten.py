@@ -1,4 +1,4 @@
-"""Neighbours that have both lost their disks. Only readings that the office kept can show a gap between them.
+"""Neighbours that have both lost their disks, or may be on old ones. Only the office's readings can show a gap there.
 
 See journal/office/a-wiped-districts-gap-was-clear.md.
 """
