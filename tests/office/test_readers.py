@@ -46,7 +46,8 @@ def test_an_import_that_overtakes_a_reader_is_seen_whole(desk, monkeypatch):
     assert seen(run)[:2] == (LATER_S, 5) and len(run.at().alarms) == 1
 
 
-def test_a_reader_waits_for_the_rest_of_an_import(desk):
+def test_a_reader_waits_for_the_rest_of_an_import(desk, monkeypatch):
+    monkeypatch.setattr(office_moment, "STALLED_S", 3600.0)  # or a pause of this test would pass for a stalled import
     desk.take("second", out="other")
     with ThreadPoolExecutor() as pool:
         with adding(desk.root / "office") as tables:

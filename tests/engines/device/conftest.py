@@ -1,7 +1,12 @@
+import random
+from types import SimpleNamespace
+
 import pytest
 
+from icestake.engines.device import dating, rest, updates
 from icestake.engines.device.config import load_config
 from tests.engines.device.bench import Cable
+from tests.engines.device.shared_clock import seed_of_the_draw
 
 SAFE = 'survey = "east"\nunsigned = true\n'  # without which no stake starts on it
 CONFIG = """
@@ -16,6 +21,15 @@ radio = "radio"
 gps = "gps"
 data = "data"
 """
+
+
+@pytest.fixture(autouse=True)
+def seeded(monkeypatch):
+    """When a device in this process wakes, relays and passes a notice on."""
+    chance = random.Random(seed_of_the_draw())
+    for module in dating, rest:
+        monkeypatch.setattr(module, "random", chance)
+    monkeypatch.setattr(updates, "random", SimpleNamespace(Random=lambda: random.Random(chance.random())))
 
 
 @pytest.fixture

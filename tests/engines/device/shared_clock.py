@@ -130,12 +130,16 @@ class SharedClock:
                 return
 
 
+def seed_of_the_draw():
+    from icestake.world import draws
+
+    return sum(map(int, draws._SALTS.values()))
+
+
 @contextmanager
 def shared_clock():
     """This process reads the date from it too. At the end, every member is killed."""
-    from icestake.world import draws
-
-    clock = SharedClock(seed := sum(map(int, draws._SALTS.values())))
+    clock = SharedClock(seed := seed_of_the_draw())
     with ExitStack() as stack:
         for each in patch.multiple(time, **_timepieces(lambda: clock.now_s)), *_chance(seed):
             stack.enter_context(each)

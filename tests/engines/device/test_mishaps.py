@@ -87,7 +87,7 @@ def test_a_name_server_that_hangs_holds_up_only_the_radio(monkeypatch):
     def look_up(host, port, flags=0, **keys):
         if flags:
             raise socket.gaierror
-        is_back.wait(20)
+        is_back.wait(600)
         return real("127.0.0.1", port, **keys)
 
     monkeypatch.setattr(socket, "getaddrinfo", look_up)

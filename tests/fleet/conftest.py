@@ -1,0 +1,1 @@
+from tests.engines.device.conftest import seeded  # noqa: F401
