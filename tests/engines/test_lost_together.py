@@ -15,7 +15,7 @@ from icestake.record.machines import reports_in
 from icestake.record.run import open_run
 from icestake.storage.holdings import read_holdings
 from icestake.storage.lives import LAUNCH_GRACE_S
-from tests.engines.host.cut_off import CUT, MODULE, RACK
+from tests.engines.host.cut_off import CUT, MODULE, RACK, RANGE
 from tests.engines.host.support import LOOPBACK, PATIENCE_S, Fleet, acks, answer, eventually, fleet, frozen, line
 from tests.engines.test_retire import FOREVER_S, SPEEDUP
 from tests.world.support import write
@@ -74,7 +74,8 @@ def test_no_submission_is_confirmed_while_the_other_rack_stalls(tmp_path):
     assert "tape" in listed(gather(hosts.runs[2:]))
 
 
-def test_neither_a_backup_nor_an_empty_machine_passes_for_a_rack_that_was_lost_behind_a_cut(tmp_path):
+def test_neither_a_backup_nor_an_empty_machine_passes_for_a_rack_that_was_lost_behind_a_cut(tmp_path, monkeypatch):
+    monkeypatch.setenv(RANGE, str(tmp_path / "cut"))
     with ExitStack() as stack:
         hosts = in_racks(stack, tmp_path, "aaabb")
         hosts.data = [run / "data" for run in hosts.runs]

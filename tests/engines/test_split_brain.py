@@ -8,7 +8,7 @@ from click.testing import CliRunner
 
 from icestake.cli import main
 from icestake.storage.holdings import read_holdings
-from tests.engines.host.cut_off import CUT, MODULE, RACK
+from tests.engines.host.cut_off import CUT, MODULE, RACK, RANGE
 from tests.engines.host.support import Fleet, acks, answer, eventually, line
 from tests.engines.test_replace import replace, start_elsewhere
 from tests.engines.test_retire import FOREVER_S, SPEEDUP
@@ -26,6 +26,7 @@ def folders(tmp_path_factory):
     folder = tmp_path_factory.mktemp("split")
     scenario = write(folder / "scenario", line(10), duration_s=FOREVER_S, ranging={"sigma_m": 0.2})
     with ExitStack() as stack:
+        stack.enter_context(pytest.MonkeyPatch.context()).setenv(RANGE, str(folder / "range"))
         hosts = Fleet(stack, folder, scenario, 5, SPEEDUP)
         for index in range(5):
             with pytest.MonkeyPatch.context() as patch:
@@ -43,6 +44,9 @@ def folders(tmp_path_factory):
         code, said = replace(hosts.runs[0], *places, "--switched-off")
         assert code == 0, said
         new, replaced_s = [hosts.runs[index] for index in RACK], hosts.now_s()
+        for index in RACK:
+            answer(hosts.runs[index], f"s{2 * index}")
+        (folder / "range").touch()
 
         def ranged(runs):
             return {(row["a"], row["b"], row["last_s"] // 60) for row in logged(runs) if row["last_s"] > replaced_s}

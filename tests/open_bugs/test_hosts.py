@@ -77,8 +77,8 @@ def test_a_lone_host_with_a_one_off_field_log_places_its_stakes_after_a_restart(
     (tmp_path / "field.csv").write_text("\n".join(["t_s,a,b,range_m", *rows]))
     stakes = [{"x": x, "y": y, "gps": int(number < 5)} for number, (x, y) in enumerate(places)]
     log = {"readings": "field.csv"} if has_log else {}
-    with ExitStack() as stack:  # a launch after the start would count as a restart
-        hosts = Fleet(stack, tmp_path, write(tmp_path, stakes, {}, duration_s=864_000, **log), 1, 120, lead_s=20)
+    with ExitStack() as stack:
+        hosts = Fleet(stack, tmp_path, write(tmp_path, stakes, {}, duration_s=864_000, **log), 1, 120)
         hosts.start(0, module="tests.engines.host.lockstep")
         eventually(lambda: has_place(answer(hosts.runs[0], "s5")))
         answer(run := hosts.runs[0], "s5", hosts.now_s() + 600)

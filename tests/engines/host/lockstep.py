@@ -7,13 +7,15 @@ import mmap
 import struct
 
 from icestake.cli import main
+from icestake.engines import processes
 from icestake.engines.host import supervisor
 from icestake.engines.host.emulation import emulator_process
 from icestake.engines.host.pace import Pace
-from icestake.engines.host.share import Share
+from icestake.engines.host.share import STAKE_MODULE, Share
 from icestake.engines.host.transport.exchange import Exchange
 from icestake.world.schedule import step_start_s
 from tests.engines.host.patient import wait_for_stakes
+from tests.engines.host.support import with_stakes
 
 _STEP, _POLL_S = struct.Struct("q"), 0.002
 
@@ -63,4 +65,5 @@ def keep_in_step():
 
 if __name__ == "__main__":
     keep_in_step()
+    processes.run_host = with_stakes(STAKE_MODULE, processes.run_host)
     main()
