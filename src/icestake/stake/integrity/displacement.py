@@ -117,8 +117,11 @@ class DisplacementMonitor:
 
     @property
     def stepped(self) -> tuple[float, int]:
-        """The largest step of its links, and how many have surely stepped while others hold, as on a gap's bank."""
-        broken = self._broken_m
+        """The largest step of its links, and how many have surely stepped while others hold, as on a gap's bank.
+
+        Steps that the vote has put down to a radio are none, though a link that was first ranged after them holds.
+        """
+        broken = {} if self._jumped_s == self._opened_s else self._broken_m
         stepped = broken.keys() - self._excused - self._returned - self._strangers.keys()
         count = sum(map(self._has_taken_break, stepped)) if stepped and self._sound - broken.keys() else 0
         return max(abs(change_m) for _, change_m in broken.values()) if count else 0.0, count
