@@ -4,7 +4,15 @@ import numpy as np
 import pytest
 
 from icestake.stake.core.particles import OWN, draws
-from icestake.stake.gnss.raim import Figure, examine, implied_m, left_by_mesh_m2, protection_m2, with_shared_road
+from icestake.stake.gnss.raim import (
+    Figure,
+    examine,
+    implied_m,
+    left_by_mesh_m2,
+    protection_m2,
+    split_log_odds,
+    with_shared_road,
+)
 from icestake.stake.gnss.verdict import Verdict
 from icestake.stake.gnss.witnesses import Fellows
 from tests.stake.net import Net, grid
@@ -139,6 +147,29 @@ def test_a_settled_mesh_leaves_a_doubt_that_holds_an_error_in_any_direction(angl
 
 def test_a_mesh_that_may_still_be_bent_by_the_fixes_clears_none_though_it_fits_them():
     assert left_by_mesh_m(3.0) > 4.0
+
+
+def passed_share(along_m, across_m, offset_m, unseen=0):
+    """Of 300 stakes amid six receivers, those whose baselines make a shared offset 100 times less likely than none."""
+    rng, places, passed = np.random.default_rng(1), SIX[: 6 - unseen] + 40, 0
+    v, b = (along_m**2 + across_m**2) / 2, (along_m**2 - across_m**2) / 2 * np.exp(2j * np.angle(places))
+    for number in range(300):
+        noise = (rng.normal(0, along_m, len(places)) + 1j * rng.normal(0, across_m, len(places))) * places / abs(places)
+        wrong = rng.permutation(6)[: len(places)] < rng.integers(2, 5)
+        fixes = (places + wrong * offset_m * np.exp(1j * rng.uniform(0, 7))) * np.exp(1j * rng.uniform(0, 7)) + 5e5
+        figure = Figure(places + noise, np.full(len(places), v), b)
+        passed += split_log_odds(figure, fixes.conj() if number % 2 else fixes, 0.0005, 15, unseen) < np.log(0.01)
+    return passed / 300
+
+
+@pytest.mark.parametrize("unseen", [0, 1, 2])
+@pytest.mark.parametrize(("along_m", "across_m"), [(1, 3), (3, 6), (4, 12), (4, 40)])
+def test_baselines_seldom_pass_a_shared_offset_however_vague_or_few_they_are(along_m, across_m, unseen):
+    assert passed_share(along_m, across_m, 15, unseen) <= 0.02
+
+
+def test_sharp_baselines_pass_sound_receivers_and_vague_ones_do_not():
+    assert passed_share(1, 3, 0) > 0.95 and passed_share(4, 12, 0) < 0.05
 
 
 def test_a_doubt_passes_from_the_middle_one_of_three_to_the_ends_and_not_back():

@@ -6,7 +6,6 @@ import pytest
 from benchmarks.grounds import six_neighbours
 from icestake.world.builtin import Layout, Survey, survey
 from icestake.world.scenario import load_scenario
-from tests.open_bugs.marks import expect_failure
 from tests.stake.gnss.test_marks import UNMARKED
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
@@ -84,10 +83,7 @@ def test_wrong_receivers_mislead_nobody_before_the_sound_ones_are_switched_on(tm
 
 
 @pytest.mark.parametrize("seed", [1, 4])
-def test_unproven_receivers_that_share_an_offset_mislead_nobody_on_fast_and_thin_ground(tmp_path, seed, request):
+def test_unproven_receivers_that_share_an_offset_mislead_nobody_on_fast_and_thin_ground(tmp_path, seed):
     made = survey(Layout(130, 6, seed, neighbours=6, speed_m_per_day=20), 45, terrain={"max_speed_m_per_day": 40})
     scores = with_four_wrong(tmp_path, made, 45)
-    if seed == 4:
-        assert scores.misleading.any(axis=0).sum() <= 1
-        expect_failure(request, "a stake whose baselines pass for sharp does not wait for the mesh to test its anchors")
     assert not scores.misleading.any()

@@ -40,6 +40,7 @@ MESH_SLACK = 1.6  # of the doubt that the mesh leaves: 16 particles understate a
 BARE_DEVIATIONS = 2.0  # among three, regions reach so far beyond the error that the mesh shows, however slight that is
 SCATTERS_M, POOR = (2.0, 4.0, 8.0), 0.01  # by which all receivers may pass their data sheet, and the odds of each
 SHOWN_POOR = 0.3  # the probability from which they are taken to
+_HEADINGS = np.exp(2j * np.pi * np.arange(24) / 24)  # of an offset
 _UNHEEDED = 1e-8  # the weight of a wrong receiver, which settles only what the sound ones leave free
 
 
@@ -285,6 +286,24 @@ def tied_m(
     if offset_chi2[best] > least_chi2 and logs[best] > _weigh(figure, fixes, scale_sigma)[1]:
         return float(abs(offsets[best, 0] + fits.offset[best]))
     return 0.0
+
+
+def split_log_odds(figure: Figure, fixes: Points, scale_sigma: float, offset_m: float, unseen: int) -> float:
+    """How much likelier the fixes are if two groups of two or more lie `offset_m` apart, than if all are sound.
+
+    That is averaged over the groups and the headings. It is low only where baselines would have shown such an offset,
+    and have not. The `unseen` receivers have no baseline, and may be of either group.
+    """
+    count, fixes, places = len(fixes) + unseen, fixes - fixes.mean(), figure.places - figure.places.mean()
+    sides = _subsets(count)[: 2 ** (count - 1) - 1]
+    sides = sides[(sides.sum(axis=1) > 1) & (sides.sum(axis=1) < count - 1), : len(fixes)]
+    offsets = np.vstack([np.zeros(len(fixes)), np.kron(sides, offset_m * _HEADINGS[:, None])])
+    logs = []
+    for hand in Figure(places, figure.v, figure.b), Figure(places.conj(), figure.v, figure.b.conj()):
+        misses = _misses(hand.places, fixes) - np.hstack([offsets.real, offsets.imag])
+        logs.append(-0.5 * (misses @ _precision(hand, scale_sigma) * misses).sum(axis=1))
+    either = np.logaddexp(*logs)
+    return float(np.logaddexp.reduce(either[1:]) - math.log(len(either) - 1) - either[0])
 
 
 def split_by_mesh(tie_points: Points, variances: Floats, fixes: Points) -> tuple[float, float]:

@@ -10,8 +10,6 @@ journal/receivers/regions-hold-what-no-test-has-excluded.md has the numbers.
 import math
 from collections.abc import Callable
 
-import numpy as np
-
 from icestake.stake.gnss.beacons import TIED, Beacons
 from icestake.stake.gnss.raim import FEW
 from icestake.stake.gnss.receiver import UNNOTICED_FIXES
@@ -22,7 +20,7 @@ from icestake.stake.model import Model
 
 YOUNG_ROUNDS, WATCH_ROUNDS = 18, 180  # from the anchors' first test: baselines are new, and an offset is no jump yet
 UNTESTED = 2  # so many anchors that no test reaches may be one side of a dispute
-VAGUE_M = 4.5  # a baseline whose length has a greater deviation tests nothing
+OFFSET_M, EXCLUDED_ODDS = 15.0, 0.01  # baselines must make such an offset between two groups so much less likely
 SETTLING_ROUNDS, HOP_ROUNDS = 75, 6.0  # until a mesh shows an offset: at least, and for each hop to the anchors
 MISFIT, STANDING = 16.0, 6.0  # the chi-square of such an offset, and that down to which it stands
 HELD_M, SHOWN_REACH = 20.0, 2.0  # a region holds this much meanwhile, and so many times what the mesh shows
@@ -37,8 +35,8 @@ class Unexcluded:
         self._lag_m, self._lagged_s = 0.0, -math.inf  # as of this newest fix
         self.behind = 0j  # the part of that lag which the fixes show. The published region is moved on by it
         self._fading_s = UNNOTICED_FIXES * max(model.sheet.gps.interval_s, model.round_s)
-        self._is_tested = False  # by sharp baselines to all the anchors ...
-        self._was_held = False  # ... but if those were once vague, the mesh may still overrule them
+        self._is_tested = False  # by baselines to all the anchors ...
+        self._was_held = False  # ... but if those once left an offset open, the mesh may still overrule them
         self._is_shown = False  # by the mesh, which then loosens the ties that misfit, and so hides most of it
 
     def error_m(self, now_s: float, fellows: Callable[[float], Fellows], is_thin: bool) -> float:
@@ -76,18 +74,23 @@ class Unexcluded:
         if beacons.unproven() < UNTESTED:
             return 0.0
         everyone = fellows(now_s)
-        if not (self._is_shown or self._are_vague(everyone, is_thin) or (is_thin and rounds <= YOUNG_ROUNDS)):
+        if not (self._is_shown or (is_thin and rounds <= YOUNG_ROUNDS) or self._is_open(now_s, everyone, is_thin)):
             self._untested_m, self._due_s = 0.0, -math.inf
             self._is_tested = len(everyone.slots) == len(beacons.witnesses())
         elif now_s >= self._due_s:
             self._untested_m, self._due_s = self._by_mesh_m(now_s, rounds), now_s + REVIEW_ROUNDS * round_s
         return self._untested_m
 
-    def _are_vague(self, fellows: Fellows, is_thin: bool) -> bool:
-        """A missing baseline counts among few neighbours, where no pose stands in."""
-        _, v, b = fellows.figure
-        vague = np.count_nonzero((v - np.abs(b))[1:] > VAGUE_M**2)
-        return int(vague) + is_thin * (len(self._beacons.witnesses()) - len(fellows.slots)) >= UNTESTED
+    def _is_open(self, now_s: float, everyone: Fellows, is_thin: bool) -> bool:
+        """Whether the stake's own baselines leave an offset open, because they are too vague or because they show it.
+
+        Several missing ones count only among few neighbours, where no pose stands in.
+        """
+        station, trusted = self._station, self._beacons.trusted()
+        fellows = everyone.among(trusted)
+        unseen = min(len(trusted) - len(fellows.slots), len(trusted) if is_thin else 1)
+        log_odds = station.others(now_s).split_log_odds(station.receiver, fellows, OFFSET_M, unseen)
+        return not log_odds < math.log(EXCLUDED_ODDS)
 
     def _by_mesh_m(self, now_s: float, rounds: float) -> float:
         beacons, (offset_m, explained) = self._beacons, self._station.others(now_s).split_by_mesh()

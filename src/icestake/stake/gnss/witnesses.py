@@ -66,6 +66,17 @@ class Witnesses(NamedTuple):
         """See `raim.scatter_m2`."""
         return raim.scatter_m2(*self._evidence(receiver, fellows)) if len(fellows.slots) > WITNESSES else 0.0
 
+    def split_log_odds(self, receiver: Receiver | None, fellows: Fellows, offset_m: float, unseen: int) -> float:
+        """See `raim.split_log_odds`. Any stake can ask, and its own `receiver` counts if it has one."""
+        if len(fellows.slots) + bool(receiver) + unseen < raim.FEW:
+            return -math.inf
+        if not fellows.slots:
+            return 0.0
+        if receiver:
+            return raim.split_log_odds(*self._evidence(receiver, fellows), offset_m, unseen)
+        (places, v, b), fixes = self._placed(fellows, 0.0)
+        return raim.split_log_odds(Figure(places[1:], v[1:], b[1:]), fixes, self.model.scale_sigma, offset_m, unseen)
+
     def split_by_mesh(self) -> tuple[float, float]:
         """See `raim.split_by_mesh`. Each tie counts as one on clear links, since a misfit loosens it."""
         beacons, _, now_s, tilted_m = self
