@@ -87,3 +87,9 @@ def test_unproven_receivers_that_share_an_offset_mislead_nobody_on_fast_and_thin
     made = survey(Layout(130, 6, seed, neighbours=6, speed_m_per_day=20), 45, terrain={"max_speed_m_per_day": 40})
     scores = with_four_wrong(tmp_path, made, 45)
     assert not scores.misleading.any()
+
+
+def test_a_mesh_that_holds_only_one_of_the_sound_receivers_clears_no_offset(tmp_path):
+    made = survey(Layout(130, 6, 47, neighbours=6, speed_m_per_day=20), 85, terrain={"max_speed_m_per_day": 40})
+    scores = with_four_wrong(tmp_path, made, 85, (15.3, -4.7))
+    assert not scores.misleading.any() and scores.covered.mean(axis=1).min() >= 0.9

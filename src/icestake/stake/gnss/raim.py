@@ -288,20 +288,23 @@ def tied_m(
     return 0.0
 
 
-def split_log_odds(figure: Figure, fixes: Points, scale_sigma: float, offset_m: float, unseen: int) -> float:
+def split_log_odds(
+    figure: Figure, fixes: Points, scale_sigma: float, offset_m: float, unseen: int, *errors: Points
+) -> float:
     """How much likelier the fixes are if two groups of two or more lie `offset_m` apart, than if all are sound.
 
-    That is averaged over the groups and the headings. It is low only where baselines would have shown such an offset,
-    and have not. The `unseen` receivers have no baseline, and may be of either group.
+    That is averaged over the groups and the headings. It is low only where the figure would have shown such an offset,
+    and has not. The `unseen` receivers are not in it, and may be of either group. For `errors`, see `_precision`.
     """
     count, fixes, places = len(fixes) + unseen, fixes - fixes.mean(), figure.places - figure.places.mean()
     sides = _subsets(count)[: 2 ** (count - 1) - 1]
     sides = sides[(sides.sum(axis=1) > 1) & (sides.sum(axis=1) < count - 1), : len(fixes)]
     offsets = np.vstack([np.zeros(len(fixes)), np.kron(sides, offset_m * _HEADINGS[:, None])])
     logs = []
-    for hand in Figure(places, figure.v, figure.b), Figure(places.conj(), figure.v, figure.b.conj()):
-        misses = _misses(hand.places, fixes) - np.hstack([offsets.real, offsets.imag])
-        logs.append(-0.5 * (misses @ _precision(hand, scale_sigma) * misses).sum(axis=1))
+    for hand in np.positive, np.conj:
+        precision = _precision(Figure(hand(places), figure.v, hand(figure.b)), scale_sigma, *map(hand, errors))
+        misses = _misses(hand(places), fixes) - np.hstack([offsets.real, offsets.imag])
+        logs.append(-0.5 * (misses @ precision * misses).sum(axis=1))
     either = np.logaddexp(*logs)
     return float(np.logaddexp.reduce(either[1:]) - math.log(len(either) - 1) - either[0])
 

@@ -10,17 +10,17 @@ journal/receivers/regions-hold-what-no-test-has-excluded.md has the numbers.
 import math
 from collections.abc import Callable
 
-from icestake.stake.gnss.beacons import TIED, Beacons
+from icestake.stake.gnss.beacons import Beacons
 from icestake.stake.gnss.raim import FEW
 from icestake.stake.gnss.receiver import UNNOTICED_FIXES
 from icestake.stake.gnss.speedometer import lag_m, shown_lag
 from icestake.stake.gnss.station import Station
-from icestake.stake.gnss.witnesses import HELD_M2, Fellows
+from icestake.stake.gnss.witnesses import Fellows
 from icestake.stake.model import Model
 
 YOUNG_ROUNDS, WATCH_ROUNDS = 18, 180  # from the anchors' first test: baselines are new, and an offset is no jump yet
 UNTESTED = 2  # so many anchors that no test reaches may be one side of a dispute
-OFFSET_M, EXCLUDED_ODDS = 15.0, 0.01  # baselines must make such an offset between two groups so much less likely
+OFFSET_M, EXCLUDED_ODDS = 15.0, 0.01  # a test must make such an offset between two groups so much less likely
 SETTLING_ROUNDS, HOP_ROUNDS = 75, 6.0  # until a mesh shows an offset: at least, and for each hop to the anchors
 MISFIT, STANDING = 16.0, 6.0  # the chi-square of such an offset, and that down to which it stands
 HELD_M, SHOWN_REACH = 20.0, 2.0  # a region holds this much meanwhile, and so many times what the mesh shows
@@ -93,10 +93,8 @@ class Unexcluded:
         return not log_odds < math.log(EXCLUDED_ODDS)
 
     def _by_mesh_m(self, now_s: float, rounds: float) -> float:
-        beacons, (offset_m, explained) = self._beacons, self._station.others(now_s).split_by_mesh()
+        beacons, (offset_m, explained, log_odds) = self._beacons, self._station.others(now_s).split_by_mesh(OFFSET_M)
         self._is_shown = explained * (rounds > 0.5 * SETTLING_ROUNDS) > (STANDING if self._is_shown else MISFIT)
-        believed = [each.slot for each in beacons.live() if each.verdict.checked and not each.verdict.excluded]
-        untied = sum(not 0.0 < beacons.table[slot, TIED] < HELD_M2 for slot in believed)
         settling = max(SETTLING_ROUNDS, min(HOP_ROUNDS * beacons.span_m / self._model.range_m, WATCH_ROUNDS))
-        is_cleared = rounds > settling and untied < UNTESTED and not self._is_shown
+        is_cleared = rounds > settling and log_odds < math.log(EXCLUDED_ODDS) and not self._is_shown
         return 0.0 if is_cleared else max(HELD_M, SHOWN_REACH * offset_m)

@@ -7,6 +7,7 @@ from typing import NamedTuple, Self
 import numpy as np
 
 from icestake.stake.core.arrays import Points
+from icestake.stake.core.particles import PARTICLES
 from icestake.stake.gnss import raim
 from icestake.stake.gnss.beacons import MAX_BEACONS, PATH, TIE_POINT, TIED, Beacon, Beacons
 from icestake.stake.gnss.kriging import fix_at
@@ -77,16 +78,21 @@ class Witnesses(NamedTuple):
         (places, v, b), fixes = self._placed(fellows, 0.0)
         return raim.split_log_odds(Figure(places[1:], v[1:], b[1:]), fixes, self.model.scale_sigma, offset_m, unseen)
 
-    def split_by_mesh(self) -> tuple[float, float]:
-        """See `raim.split_by_mesh`. Each tie counts as one on clear links, since a misfit loosens it."""
+    def split_by_mesh(self, offset_m: float) -> tuple[float, float, float]:
+        """`raim.split_by_mesh` and `raim.split_log_odds`. Each tie counts as on clear links: a misfit loosens it."""
         beacons, _, now_s, tilted_m = self
         table, own = beacons.table, beacons.held.get(beacons.own_tag)
         slots = [each.slot for each in (own, *beacons.trusted()) if each and 0.0 < table[each.slot, TIED] < HELD_M2]
+        unseen = sum(each.slot not in slots and not each.verdict.excluded for each in beacons.live())
         if len(slots) < raim.FEW:
-            return 0.0, 0.0
+            return 0.0, 0.0, 0.0 if len(slots) + unseen >= raim.FEW else -math.inf
         fixes, carried_m = zip(*(fix_at(table[slot], now_s, beacons.bound_m_per_s) for slot in slots), strict=True)
         variances = beacons.plain_m2[slots] + CLEAR_TIE_M2 + np.square(carried_m) + (0.5 * tilted_m) ** 2
-        return raim.split_by_mesh(beacons.clouds[slots, TIE_POINT], variances, np.array(fixes))
+        tie_points = beacons.clouds[slots, TIE_POINT]
+        figure = Figure(tie_points[:, 0], variances, np.zeros(len(slots), complex))
+        errors = tie_points[:, 1:].T / math.sqrt(PARTICLES)
+        log_odds = raim.split_log_odds(figure, np.array(fixes), 0.0, offset_m, unseen, *errors)
+        return *raim.split_by_mesh(tie_points, variances, np.array(fixes)), log_odds
 
     def protection_m2(self, receiver: Receiver, fellows: Fellows) -> tuple[float, float]:
         """See `raim.protection_m2`."""
