@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from icestake.stake.hazard_map import drawing
+from icestake.stake.hazard_map import drawing, roll
 from icestake.stake.hazard_map.vicinity import VOUCHES, Vicinity, standing
 from icestake.stake.model import model_of
 from icestake.stake.radio.neighbours import Neighbours
@@ -30,6 +30,7 @@ def test_a_crowd_draws_no_ground_while_a_stake_that_said_only_hello_may_stand_on
     def clear_cells(*tags):
         for tag in tags:
             vicinity.hear(600.0, standing(tag, VOUCHES, own + (1 + tag % 3) * np.exp(1j * tag)))
+            vicinity.hear_roll(600.0, tag, roll.pack(tag, {}, []))
         return drawing.draw(vicinity.around(600.0, 0.0, own, 0.0), 100.0, 100.0, 0.3, 0.3, np.full((5, 5), 60.0)).sum()
 
     assert not clear_cells(*range(2, 41)) and clear_cells(41)

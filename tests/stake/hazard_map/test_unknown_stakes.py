@@ -8,11 +8,7 @@ import shapely
 from icestake.engines.sim import run_sim
 from icestake.record.check import check_runs
 from icestake.record.handhelds import read_handhelds
-from icestake.stake.hazard_map.grid import Grid
-from icestake.stake.hazard_map.vicinity import VOUCHES, Vicinity, doubt_of, standing
-from icestake.stake.radio.neighbours import Neighbours
 from icestake.world.scenario import load_scenario
-from tests.stake.net import MODEL
 from tests.world.support import write
 
 PLACE = 66, 64
@@ -68,14 +64,3 @@ def test_an_unusable_stake_that_could_pay_for_no_word_is_not_on_clear_ground(tmp
     run_sim(load_scenario(write(tmp_path, stakes, {}, duration_s=6000, seed=14, **keys)), tmp_path / "run", 1)
     judged = check_runs(tmp_path / "run", central=False).handhelds
     assert judged["stake_rounds"] and judged["safe"]
-
-
-@pytest.mark.parametrize(("radius_m", "is_reported"), [(0.0, False), (6.0, False), (33.0, True)])
-def test_an_unusable_stake_is_reported_to_those_that_have_never_heard_it(radius_m, is_reported):
-    """It gives a word in each sweep, which a link that carries one way keeps from one of its neighbours."""
-    hearing, deaf = (Vicinity(Neighbours(address, 0, MODEL), MODEL) for address in (1, 2))
-    place, doubt = 50 + 50j, doubt_of(radius_m / Grid(MODEL).cell_m) if radius_m else VOUCHES
-    hearing.hear(600.0, standing(7, doubt, place))
-    if report := hearing.report(300.0, place + 2):
-        deaf.hear_report(report)
-    assert len(deaf.around(610.0, 300.0, place - 2, 0.0)) == 1 + is_reported

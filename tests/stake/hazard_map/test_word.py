@@ -19,9 +19,9 @@ def barred(sets):
 
 
 @given(SETS, st.sampled_from([b"ab", b"standing"]), st.integers(-8000, 8000), *[st.booleans()] * 3)
-def test_a_word_reads_back(sets, standing, due, is_unproven, has_report, is_startled):
+def test_a_word_reads_back(sets, standing, due, is_unproven, has_roll, is_startled):
     forgotten_s = 6000.0 if sets[ROUGH] else -np.inf
-    said = Word(standing, due, sets, is_unproven, forgotten_s, b"a report" * has_report, is_startled)
+    said = Word(standing, due, sets, is_unproven, forgotten_s, b"\x43ab12tag" * has_roll, is_startled)
     assert word.unpack(said.pack()) == said
 
 

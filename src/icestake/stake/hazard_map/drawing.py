@@ -11,8 +11,9 @@ from icestake.stake.core.jit import inner, kernel
 from icestake.stake.hazard_map.grid import RANGE_CELLS
 
 # A stake that vouches has an OUTER of 0, and did so AGE seconds ago. Any other may stand between its two distances.
-COLUMNS = 5
-X, Y, INNER, OUTER, AGE = range(COLUMNS)
+# Only one that SPANS may be a corner of clear ground.
+COLUMNS = 6
+X, Y, INNER, OUTER, AGE, SPANS = range(COLUMNS)
 SIDE = 5  # a stake draws a square of so many cells, with its own in the middle ...
 _KNOWN = 0.8 * RANGE_CELLS  # ... as far as any stake there would be in range of it, even on a slope
 _DIAGONAL = 1.15  # as in the central map, a triangle's longest side may be just out of earshot
@@ -27,10 +28,10 @@ def _apart(around: np.ndarray, i: int, j: int) -> float:
 
 @inner
 def _spanned(around: np.ndarray, left: float, low: float, apron: float) -> int:
-    """A bit for each corner of the cells that lies in a triangle of vouching stakes. `around` is nearest first."""
+    """A bit for each corner of the cells that lies in a triangle of spanning stakes. `around` is nearest first."""
     corners, count, longest = np.empty(_CORNERS, np.int64), 0, RANGE_CELLS
     for i in range(len(around)):
-        is_apart = around[i, OUTER] == 0 and count < _CORNERS
+        is_apart = around[i, SPANS] > 0 and count < _CORNERS
         for k in range(count):
             is_apart = is_apart and (len(around) <= _CORNERS or _apart(around, i, corners[k]) >= _CORNER_GAP)
         if is_apart:

@@ -27,7 +27,6 @@ from icestake.stake.radio.neighbours import Neighbours
 
 WATCHED_SWEEPS = 6  # a stake vouches for so long after a range that fits
 SUSPICION_ROUNDS = 2 * TELLING_ROUNDS
-PLACED_SWEEPS = 20  # a tag alone counts for so long after its stake last gave its place
 BOOKING_BYTES = 36  # are held back, so that a booking need not wait for its bytes at each hop
 YOUNG_ROUNDS = 50  # but not so soon after a boot, when the survey has a use for every byte
 HELD_SHARE = 1 / 6  # nor over that share of the bucket, or the survey could never fill a frame
@@ -197,13 +196,11 @@ class Mapper:
             self.sweeper.hear(name, now_s - arrived_s, heard, len(frame))
             if heard.is_startled:
                 self.spot_checks.hear_startled(arrived_s)
-            if heard.report:
-                self.vicinity.hear_report(heard.report)
             if len(heard.standing) == WORD.size:
                 self._hear(now_s, arrived_s, frames.SWEPT, heard.standing)
+                self.vicinity.hear_roll(arrived_s, tag_in(heard.standing), heard.roll)
             else:
-                since_s = now_s - PLACED_SWEEPS * self.sweeper.period_s
-                self._note_pulse(self.vicinity.hear_tag(arrived_s, heard.standing, since_s), arrived_s)
+                self._note_pulse(self.vicinity.hear_tag(arrived_s, heard.standing), arrived_s)
 
     def _owes_reminder(self, tag: int) -> bool:
         """To a stake that has restarted, and may have lost its disk."""

@@ -5,7 +5,7 @@ import struct
 
 from icestake.stake.core.dice import Dice
 from icestake.stake.flood.flood import Flood
-from icestake.stake.hazard_map import frames
+from icestake.stake.hazard_map import frames, roll
 from icestake.stake.hazard_map.booking import PARTS, TOPIC, WORD_BYTES, Booking, Shift, bookings_in, sweep_of
 from icestake.stake.hazard_map.duty import CORNER_SWEEPS, Duty
 from icestake.stake.hazard_map.frames import Sender
@@ -25,7 +25,7 @@ SHORT_BYTES = 8  # less than a usual word
 MOST_DUTIES = 3  # at once. More would leave bytes for no whole sweep
 PASSING_ROUNDS = 30  # of unbroken duty in corridors. A team that stays longer is parked, and comes after the office
 EARLY_ROUNDS = 3  # by which a handheld's clock may lead
-FIRST_WORDS, TELLING_WORDS = 3, 8  # its place goes in its first few words and then in one of so many; so does a report
+FIRST_WORDS, TELLING_WORDS = 3, 8  # its place and roll go in its first few words, and then in one of so many
 MOVED_CELLS = 0.1  # after which it begins again
 ANSWERS = 3  # about so many stakes repeat their bookings for a neighbour that asks
 STRAYED_CELLS = 1.0
@@ -52,6 +52,7 @@ class Sweeper:
         self._place: complex | None = None  # ... if it stands about there
         self._corridor_s = math.inf  # since when it has been on such duty
         self._told, self._words = 0j, 0  # the place that its words give, and how many have
+        self._named: set[int] = set()  # the tags that its rolls have had in that time
 
     def hear_bookings(self, body: bytes, now_s: float) -> None:
         for booking in bookings_in(body):
@@ -129,23 +130,37 @@ class Sweeper:
         since_s, here = now_s - CORNER_SWEEPS * self.period_s, own.place or duty.place
         if abs(here - self._told) > MOVED_CELLS:
             self._told, self._words = here, 0
-        is_telling = not own.vouches or self._words < FIRST_WORDS or self._words % TELLING_WORDS == 0
+        named, tags = self._roll(here)
+        is_telling = named or not own.vouches
         standing = own.standing if is_telling else (around.tag % 256**TAG_BYTES).to_bytes(TAG_BYTES, "little")
-        report = around.report(since_s, here) if self._words % TELLING_WORDS == FIRST_WORDS else b""
-        if (room := self._room(duty) - HEAD_BYTES - len(standing + report)) < 0:
+        if (room := self._room(duty, len(named)) - HEAD_BYTES - len(standing + named)) < 0:
             return False
         sets = list(map(duty.touched, self._marks.discs(now_s, here)))
         if own.place is not None and not around.overflowed:
             sets[CLEAR] = duty.drawn(mesh_s, around.around(now_s, since_s, here, own.radius * (not own.vouches)), here)
         if (said := duty.merged(sets, room)) is None:
             return False
-        self._words += 1
+        self._words, self._named = self._words + 1, self._named | tags
         doubts = duty.doubts(is_unproven, self._marks.forgotten_s)
-        body = Word(standing, duty.due(mesh_s), said, *doubts, report, is_startled)
+        body = Word(standing, duty.due(mesh_s), said, *doubts, named, is_startled)
         return self._sender.send(frames.SWEPT, body.pack(), Priority.WORD, duty.area.name)
 
-    def _room(self, duty: Duty) -> int:
+    def _roll(self, here: complex) -> tuple[bytes, set[int]]:
+        """With its tags, if one is due or has news. The unplaced take turns, and only the first of them is news."""
+        if not self._words:
+            self._named = set()
+        if not self._own.vouches:
+            return b"", set()
+        placed, unplaced = self._vicinity.roll_call(here)
+        is_news = not self._named.issuperset(placed) or (unplaced and self._named.isdisjoint(unplaced))
+        if not (is_news or self._words < FIRST_WORDS or self._words % TELLING_WORDS == 0):
+            return b"", set()
+        unplaced = sorted(unplaced, key=self._named.__contains__)[: roll.MOST_UNPLACED]
+        return roll.pack(self._vicinity.tag, placed, unplaced), {*placed, *unplaced}
+
+    def _room(self, duty: Duty, roll_bytes: int) -> int:
         """For a body. It leaves a word's bytes for each duty that ranks higher."""
         spare = self._sender.spare(Priority.WORD) - list(self.duties.values()).index(duty) * self._usual_bytes
         wanted = spare - KEPT_WORDS[duty.area.is_disc] * self._usual_bytes
-        return self._sender.room(Priority.WORD, min(spare, max(wanted, self._usual_bytes - SHORT_BYTES), MOST_BYTES))
+        least = self._usual_bytes - SHORT_BYTES + roll_bytes
+        return self._sender.room(Priority.WORD, min(spare, max(wanted, least), MOST_BYTES))

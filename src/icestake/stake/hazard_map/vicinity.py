@@ -1,17 +1,19 @@
 """The stakes around one stake, by their own word or by a neighbour's, and where those that do not vouch may stand."""
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
 from icestake.stake.core.particles import new_clouds, unpack_cloud
+from icestake.stake.hazard_map import roll
 from icestake.stake.hazard_map.bearings import Bearings
-from icestake.stake.hazard_map.grid import RANGE_CELLS, Grid
+from icestake.stake.hazard_map.booking import sweep_of
+from icestake.stake.hazard_map.grid import RANGE_CELLS, Disc, Grid
 from icestake.stake.integrity.gaps.records import TAG, WORD
 from icestake.stake.model import Model
-from icestake.stake.ports import USABLE_REACH_M
 from icestake.stake.radio.neighbours import MODES, WIDTH, Neighbours
 
 # A standing: a stake's tag above its doubt, then its place. The doubt is a radius, in the place's units.
@@ -20,7 +22,8 @@ UNITS, _WRAP = 16, 1 << 16  # to a cell
 PAD_M = 6.0  # round where a stake was last known to stand
 MOST_KNOWN, CROWDED_OUT_ROUNDS = 1024, 100  # with so many, those that have been silent for so long are forgotten
 BELIEVED_ROUNDS, BELIEF_SIGMAS = 20, 3.0  # a place that is so much older than a peer's belief gives way to that
-REPORTED_CELLS = 0.8 * RANGE_CELLS  # a silent or unusable stake so near is reported
+PLACED_SWEEPS = 20  # a stake's roll counts for so long, and so does its tag alone after it last gave its place
+WITNESSES = 6  # so many of the nearest stakes hear much what this one should, so it heeds their word of the unplaced
 _SHEAR = 0.1  # of the speed bound: how fast a silent neighbour may stray from this stake's own motion
 _SLANT, _BLOCKED_M = 0.8, 10.0  # a range may be this much longer than the level distance
 
@@ -42,13 +45,23 @@ def offset(place: complex, own: complex) -> complex:
 
 @dataclass(slots=True)
 class Known:
-    heard_s: float = -math.inf  # when it gave `doubt`. Never, if it is known only by report
+    heard_s: float = -math.inf  # when it gave `doubt`. Never, if it is known only by its belief
     doubt: int = NO_PLACE
     placed_s: float = -math.inf  # when it gave its place, and not only its tag
     place: complex | None = None  # the last that it gave, modulo the wrap, moved along with this stake since
     radius: float = 0.0  # about `place`
     vouched_at: complex | None = None  # where it stood when it last vouched ...
     vouched_m: float = 0.0  # ... and its range then, if it had one
+
+
+class _Row(NamedTuple):
+    """See `drawing`."""
+
+    apart: complex
+    inner: float
+    outer: float
+    age_s: float
+    spans: bool
 
 
 class Vicinity:
@@ -66,7 +79,8 @@ class Vicinity:
         self.known: dict[int, Known] = {}  # by tag
         self.unranged: set[int] = set()  # those that came or restarted with no place, and have answered no exchange
         self.overflowed = False
-        self._reports = 0
+        self._rolls: dict[int, tuple[float, roll.Roll]] = {}  # by their senders' tags, with when each came
+        self._placed_s = PLACED_SWEEPS * sweep_of(model).period_s
 
     @property
     def ranges_m(self) -> dict[int, float]:
@@ -112,6 +126,7 @@ class Vicinity:
             since_s = now_s - CROWDED_OUT_ROUNDS * self._model.round_s
             self.known = {tag: known for tag, known in self.known.items() if known.heard_s > since_s}
         self.overflowed &= len(self.known) >= MOST_KNOWN
+        self._rolls = {tag: each for tag, each in self._rolls.items() if each[0] > now_s - self._placed_s}
 
     def hear(self, arrived_s: float, body: bytes) -> Known | None:
         """Takes the standing with which a frame begins. Returns what is now known of its sender."""
@@ -125,20 +140,19 @@ class Vicinity:
                 self.unranged.discard(head >> 8)
         return known
 
-    def hear_tag(self, arrived_s: float, short: bytes, since_s: float) -> int | None:
-        """With so little of its tag, a stake vouches where it last stood. Returns all of it, if it said where since."""
-        wanted, span = int.from_bytes(short, "little"), 256 ** len(short)
+    def hear_tag(self, arrived_s: float, short: bytes) -> int | None:
+        """With so little of its tag, a stake vouches where it last stood. Returns all of it, if that is recent."""
+        wanted, span, since_s = int.from_bytes(short, "little"), 256 ** len(short), arrived_s - self._placed_s
         tags = [tag for tag in self.known if tag % span == wanted]
         if len(tags) != 1 or (known := self.known[tags[0]]).placed_s < since_s or known.doubt == NO_PLACE:
             return None
         known.heard_s, known.doubt, known.vouched_at = arrived_s, VOUCHES, known.place
         return tags[0]
 
-    def hear_report(self, report: bytes) -> None:
-        """It counts only for a stake of which nothing else is known."""
-        head, x, y = WORD.unpack(report)
-        if (known := self._entry(head >> 8)) and known.place is None and known.heard_s == -math.inf:
-            known.place, known.radius = complex(x, y) / UNITS, (head & 0xFF) / UNITS
+    def hear_roll(self, arrived_s: float, tag: int, body: bytes) -> None:
+        """Call it once that stake's standing has been heard."""
+        if body and tag in self.known:
+            self._rolls[tag] = arrived_s, roll.unpack(body)
 
     def take_beliefs(self) -> None:
         """A busy survey may leave a peer no bytes to say where it stands, but its belief says so too."""
@@ -159,38 +173,54 @@ class Vicinity:
                 self.known[tag] = Known()
         return self.known.get(tag)
 
-    def report(self, since_s: float, own: complex) -> bytes:
-        """Of one with a known place, that it has not heard since then or that is not usable. They take turns.
-
-        A stake beside it may never have heard it, over a link that carries one way, and would call its ground clear.
-        """
-        usable = (USABLE_REACH_M + PAD_M) / self._cell_m
-        doubtful = [
-            standing(tag, doubt_of(known.radius), known.place)
-            for tag, known in self.known.items()
-            if known.heard_s < since_s or known.radius > usable
-            if known.place and abs(offset(known.place, own)) < REPORTED_CELLS
-        ]
-        self._reports += 1
-        return doubtful[self._reports % len(doubtful)] if doubtful else b""
+    def roll_call(self, own: complex) -> tuple[dict[int, Disc], list[int]]:
+        """The stakes for its roll: the nearest all round, and those that have no known place and may be as near."""
+        discs, unplaced = {}, []
+        beyond = {address & TAG for address, peer in self._neighbours.peers.items() if peer.is_beyond}
+        for tag, known, flat_m in self._all(own, 0.0):
+            if known and known.place is not None:
+                discs[tag] = offset(known.place, own), known.radius
+            elif tag not in beyond and flat_m < roll.NAMED_CELLS * self._cell_m:
+                unplaced.append(tag)
+        return roll.nearest_by_sector(discs), sorted(unplaced)
 
     def around(self, now_s: float, since_s: float, own: complex, own_radius: float) -> np.ndarray:
-        """The rows that `drawing` takes. Words count from `since_s` on, and `own_radius` is 0 if this stake vouches."""
-        ranges_m = (unheard := self._unheard()) | self.ranges_m
-        rows: list[tuple[float, complex, float, float, float]] = []
-        crowd = {address & TAG for address in self._neighbours.backbone.crowd}  # a listener is no stake's peer
-        for tag in self.known.keys() | ranges_m.keys() | crowd:
-            known = self.last_known(tag, own, own_radius) if tag in unheard else self.known.get(tag)
+        """The rows that `drawing` takes. Words count from `since_s` on, and `own_radius` is 0 if this stake vouches.
+
+        A stake near by spans ground only once its roll has come, since that may name a stake on this ground.
+        """
+        rolls = {tag: each for tag, (t_s, each) in self._rolls.items() if t_s > now_s - self._placed_s}
+        rows: dict[int, _Row] = {self.tag: _Row(0j, 0.0, own_radius, 0.0, not own_radius)}
+        for tag, known, flat_m in self._all(own, own_radius):
             age_s = now_s - known.heard_s if known and known.heard_s > since_s else math.inf
             if known and known.doubt == VOUCHES and age_s < math.inf:
                 apart, inner, outer = offset(known.place or 0j, own), 0.0, 0.0
             else:
-                apart, inner, outer = self._ring(tag, known, ranges_m.get(tag, 0.0), age_s < math.inf, own)
+                apart, inner, outer = self._ring(tag, known, flat_m, age_s < math.inf, own)
             if abs(apart) > 1.2 * self._earshot + outer and age_s < math.inf:  # one of the two is not where it thinks
                 apart, inner, outer = 0j, 0.0, RANGE_CELLS
-            rows.append((abs(apart), apart, inner, outer, age_s))
-        rows.sort(key=lambda row: row[0])
-        return np.array([(0.0, 0.0, 0.0, own_radius, 0.0), *((at.real, at.imag, *rest) for _, at, *rest in rows)])
+            rows[tag] = _Row(apart, inner, outer, age_s, not outer and (tag in rolls or abs(apart) > roll.NAMED_CELLS))
+        strangers = (_Row(apart, 0.0, radius, math.inf, False) for apart, radius in self._strangers(rows, rolls))
+        nearest = sorted([*rows.values(), *strangers], key=lambda row: abs(row.apart))
+        return np.array([(apart.real, apart.imag, *rest) for apart, *rest in nearest])
+
+    def _all(self, own: complex, own_radius: float) -> Iterator[tuple[int, Known | None, float]]:
+        """Each stake that it has heard, in this life or an earlier one, with its range or 0."""
+        ranges_m = (unheard := self._unheard()) | self.ranges_m
+        crowd = {address & TAG for address in self._neighbours.backbone.crowd}  # a listener is no stake's peer
+        for tag in (self.known.keys() | ranges_m.keys() | crowd) - {self.tag}:
+            known = self.last_known(tag, own, own_radius) if tag in unheard else self.known.get(tag)
+            yield tag, known, ranges_m.get(tag, 0.0)
+
+    def _strangers(self, rows: dict[int, _Row], rolls: dict[int, roll.Roll]) -> list[Disc]:
+        """Where the stakes that vouch name one that it has never heard."""
+        senders = sorted(
+            (tag for tag in rolls if tag in rows and not rows[tag].outer), key=lambda t: abs(rows[t].apart)
+        )
+        if any(tag not in rows for sender in senders[:WITNESSES] for tag in rolls[sender].unplaced):
+            return [(0j, RANGE_CELLS)]
+        known = {tag: (row.apart, max(row.outer, PAD_M / self._cell_m)) for tag, row in rows.items()}
+        return list(roll.strangers(((tag, rows[tag].apart, rolls[tag]) for tag in senders), known))
 
     def anywhere_near(self, last: complex | None) -> complex | None:
         """The place of the neighbour that was last heard with one, for a stake that has none but perhaps a `last`."""

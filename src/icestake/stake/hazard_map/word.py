@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from icestake.stake.hazard_map import roll
 from icestake.stake.integrity.gaps.records import WORD
 from icestake.stake.sweep import runs
 
@@ -30,7 +31,7 @@ LOST_SWEEPS = 4  # but vanished stakes are many and stay so, and are named only 
 SLACK_CELLS = 1.5  # a cell is dated as if it lay so much further off, which is before any stake in it speaks
 DUE_PARTS = 64  # of a round
 TAG_BYTES = 2  # of a tag, which stand for its sender's whole standing if it vouches where it last did
-_UNPROVEN, _REPORT = 0x40, 0x80  # beside a bit for each set that follows
+_UNPROVEN, _ROLL = 0x40, 0x80  # beside a bit for each set that follows
 _HEAD = struct.Struct("<hB")  # `due`, above a bit for `is_startled` and one for a whole standing; those flags
 HEAD_BYTES = _HEAD.size
 _TIME_BYTES = 3  # of minutes, which go with the rough cells. 0 is never
@@ -42,15 +43,15 @@ class Word(NamedTuple):
     sets: Sequence[int]
     is_unproven: bool = False
     forgotten_s: float = -math.inf  # the latest time at which stakes of its rough cells lost their history
-    report: bytes = b""  # of a stake that gives no word, for those who have never heard it
+    roll: bytes = b""  # of the stakes beside its sender. It goes only with a whole standing
     is_startled: bool = False  # a link of its sender's has just seemed to grow
 
     def pack(self) -> bytes:
         """Each set but the last follows its length."""
         flags = sum(bool(bits) << kind for kind, bits in enumerate(self.sets))
-        flags |= _UNPROVEN * self.is_unproven | _REPORT * bool(self.report)
+        flags |= _UNPROVEN * self.is_unproven | _ROLL * bool(self.roll)
         due = 4 * self.due + 2 * self.is_startled + (len(self.standing) > TAG_BYTES)
-        head = _HEAD.pack(due, flags) + self.standing + self.report
+        head = _HEAD.pack(due, flags) + self.standing + self.roll
         if self.sets[ROUGH]:
             head += math.ceil(min(max(self.forgotten_s / 60, 0), 256**_TIME_BYTES - 1)).to_bytes(_TIME_BYTES)
         packed = [runs.pack(bits) for bits in self.sets if bits]
@@ -68,14 +69,15 @@ def unpack(body: bytes) -> Word | None:
     rest = io.BytesIO(body)
     try:
         due, flags = _HEAD.unpack(take(HEAD_BYTES))
-        standing, report = take(WORD.size if due % 2 else TAG_BYTES), take(WORD.size * bool(flags & _REPORT))
+        standing, named = take(WORD.size if due % 2 else TAG_BYTES), take(bool(flags & _ROLL))
+        named += take(roll.size(named[0]) - 1) if named else b""
         forgotten_s = 60.0 * int.from_bytes(take(_TIME_BYTES * (flags >> ROUGH & 1))) or -math.inf
         kinds, sets = [kind for kind in SETS if flags >> kind & 1], [0 for _ in SETS]
         for kind in kinds:
             sets[kind] = runs.unpack(rest.read() if kind == kinds[-1] else take(take(1)[0]))
     except ValueError:
         return None
-    return Word(standing, due // 4, sets, bool(flags & _UNPROVEN), forgotten_s, report, bool(due & 2))
+    return Word(standing, due // 4, sets, bool(flags & _UNPROVEN), forgotten_s, named, bool(due & 2))
 
 
 def bits_of(mask: np.ndarray) -> int:
