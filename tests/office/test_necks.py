@@ -22,7 +22,7 @@ GAP = shapely.LineString([(X + 175.5, Y - 99), (X + 175.5, Y + 199)])
 
 @pytest.fixture(scope="module")
 def survey(tmp_path_factory):
-    """Each half has its own receivers. The neck's links make two triangles, so a handheld draws its ground."""
+    """Each half has its own receivers. The neck's links make two triangles, which would span its ground."""
     folder, jitter = tmp_path_factory.mktemp("neck"), np.random.default_rng(1).uniform(-4, 4, (9, 2))
     block = np.array([(45 * column, 45 * row) for column in range(3) for row in range(3)]) + jitter
     west = np.vstack([block + np.array([10, 5]), [(140, 10), (140, 90)]])
@@ -50,7 +50,8 @@ def test_a_handheld_that_has_only_its_provisioned_file_closes_it_too(survey, tmp
     provision(scenario, tmp_path / "fleet", datetime(2027, 7, 3, tzinfo=UTC), needs_marks=False)
     ground = read_handheld_map(tmp_path / "fleet" / "ground.json")
     by_radio = {row["t_s"]: shapely.from_wkb(row["clear"]) for row in handheld_rows([run])}
-    assert any(each.intersects(GAP) for each in by_radio.values())
-    shown = [without(each, ground.carried(t_s, scenario.sheet).ground().hazards) for t_s, each in by_radio.items()]
+    assert not any(each.intersects(GAP) for each in by_radio.values())
+    ice = shapely.box(X, Y, X + 351, Y + 140)  # as if the stakes had called all of it clear
+    shown = [without(ice, ground.carried(t_s, scenario.sheet).ground().hazards) for t_s in by_radio]
     assert any(each.contains(shapely.Point(X + 70, Y + 45)) for each in shown)
     assert not any(each.intersects(GAP) for each in shown)

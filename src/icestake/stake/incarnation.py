@@ -103,7 +103,7 @@ class Incarnation:
             note_hole(disk, newest[-1].t_s if newest else 0.0, now_s)
             blank_s = blank_s if newest else now_s
         wipe = blank_s, config.just_planted or config.is_new
-        past = self._failure_detector.unheard, move is not None, *wipe
+        past = self._failure_detector.unheard, move is not None, *wipe, anchors.frame.joined_lists
         self._mapper = Mapper(neighbours, alarms, budget, disk, model, seed, "map" not in without, *past)
         self._mapper.is_unproven = lambda: anchors.beacons.unproven() > 0
         relay.subscribe(self._mapper.sweeper.flood, self._mapper.sweeper.hear_bookings)

@@ -15,10 +15,10 @@ from scipy.spatial import cKDTree
 from icestake.errors import UserError
 from icestake.field.plan.receivers import RECEIVER_LINKS, pieces
 from icestake.record.inverse import factorise
+from icestake.stake.hazard_map.necks import NECK_LINKS
 from icestake.world.tables import Stakes
 
 JOINT_LINKS = 8  # see journal/planning/weak-joints-are-refused.md
-NECK_LINKS = 4  # on batteries, a gap across fewer can wait 30 rounds for its first ranging
 DISTRICT_STAKES = 10  # on a grid, fewer stakes than this in a corner have under `JOINT_LINKS` too
 CHECKED_HOPS = 4  # a receiver this near to another cannot move its district alone, however few its links
 _TRIED_PLACES = 64

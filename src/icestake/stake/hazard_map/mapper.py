@@ -9,6 +9,7 @@ from icestake.stake.hazard_map.bearings import Bearings
 from icestake.stake.hazard_map.grid import Grid
 from icestake.stake.hazard_map.herald import Herald
 from icestake.stake.hazard_map.marks import Marks
+from icestake.stake.hazard_map.necks import Necks
 from icestake.stake.hazard_map.spot_checks import SpotChecks
 from icestake.stake.hazard_map.standpoint import Standpoint
 from icestake.stake.hazard_map.sweeper import Sweeper
@@ -51,6 +52,7 @@ class Mapper:
         was_moved: bool = False,
         wiped_s: float | None = None,
         is_new: bool = False,
+        range_lists: Callable[[], bytes] = bytes,
     ) -> None:
         self._neighbours, self._budget, self._model, self._survey = neighbours, budget, model, survey
         self._is_on, self._standing = is_on, alarms.standing
@@ -60,7 +62,8 @@ class Mapper:
         suspicions = Suspicions(lambda now_s: now_s + SUSPICION_ROUNDS * model.round_s)
         self._cracks = CrackWatch(neighbours, suspicions, alarms, disk, model)
         self._witness, self.spot_checks = Witness(around, disk, model.round_s), SpotChecks(neighbours, around, model)
-        self._marks = Marks(self._own, around, self._cracks, self._amnesia, self._witness, alarms, model)
+        necks = Necks(neighbours, range_lists) if model.sheet.power else None
+        self._marks = Marks(self._own, around, self._cracks, self._amnesia, self._witness, necks, alarms, model)
         self.herald = Herald(self._own, self._cracks, self._amnesia, self._witness, self._sender, model)
         self.sweeper = Sweeper(self._own, around, self._marks, self._sender, neighbours, budget.agenda, model)
         self.is_unproven: Callable[[], bool] = bool  # whether it rests on receivers that no mark has proven

@@ -4,6 +4,7 @@ import math
 
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.hazard_map.grid import RANGE_CELLS, Disc, Grid
+from icestake.stake.hazard_map.necks import Necks
 from icestake.stake.hazard_map.standpoint import Standpoint
 from icestake.stake.hazard_map.vicinity import PAD_M, Vicinity, offset
 from icestake.stake.hazard_map.witness import Witness
@@ -31,11 +32,13 @@ class Marks:
         cracks: CrackWatch,
         amnesia: Amnesia,
         witness: Witness,
+        necks: Necks | None,
         alarms: Alarms,
         model: Model,
     ) -> None:
         self._own, self._vicinity, self._cracks, self._amnesia, self._witness = own, around, cracks, amnesia, witness
         self._standing, self._round_s, self._cell_m = alarms.standing, model.round_s, Grid(model).cell_m
+        self._necks = necks
         self._doubts: dict[Disc, float] = {}  # until when each stands
         self._open: dict[int, Disc] = {}  # its own links that it has barred as crevasses, by address
         self._mended: dict[int, tuple[Disc, float]] = {}  # those that it no longer does, and until when it says so
@@ -68,6 +71,9 @@ class Marks:
         if self.forgotten_s > -math.inf:
             discs[ROUGH].append((here, RANGE_CELLS))
         offsets = self._vicinity.offsets(own.place)
+        for address in self._necks.links(now_s) if self._necks and own.place is not None else ():
+            apart = offsets.get(address)
+            discs[DOUBT].append((here + apart / 2, MARGIN_CELLS) if apart else (here, RANGE_CELLS))
         known = len(offsets), self._cracks.has_past
         if own.place is not None and (now_s >= self._looked_s + ROUGH_ROUNDS * self._round_s or known != self._known):
             self._looked_s, self._known, self._rough = now_s, known, self._cracks.unexplained(offsets)
