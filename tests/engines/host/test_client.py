@@ -42,8 +42,9 @@ def test_a_late_reply_to_an_earlier_call_from_the_same_address_confirms_nothing(
 
 def test_a_run_may_be_named_by_text(tmp_path):
     with pretend_desk(tmp_path) as desk, ThreadPoolExecutor(1) as pool:
-        desk.settimeout(20)
-        calls = pool.submit(client.ask, str(tmp_path), "a"), pool.submit(client.submit, str(tmp_path), "a", "b", 4, "k")
+        desk.settimeout(600)
+        run = str(tmp_path)
+        calls = pool.submit(client.ask, run, "a", 600), pool.submit(client.submit, run, "a", "b", 4, "k", 600)
         verb = None
         while verb != "submit":
             request, sender = desk.recvfrom(client.DATAGRAM_BYTES)

@@ -30,7 +30,7 @@ from icestake.storage.ack_log import Ack
 from icestake.storage.copies import disk_folder
 from icestake.storage.sqlite import SqliteDisk, disk_path
 from icestake.world.run_folder import start_run
-from tests.engines.host.support import line
+from tests.engines.host.support import PATIENCE_S, line
 from tests.world.support import make
 
 HOSTS = [Address("a", 1), Address("b", 1)]
@@ -110,6 +110,7 @@ def test_what_a_killed_host_had_logged_is_recorded_once(share):
 
 
 def test_a_host_that_kept_its_disk_waits_only_a_while_for_a_dead_keeper(share, monkeypatch):
+    monkeypatch.setattr(catch_up, "_PATIENCE_S", PATIENCE_S)
     with life(replace(share, start_at=1.0), 1) as (acks, _):
         assert not acks.has_all_to_be_had(had_own_disk=True)
         monkeypatch.setattr(catch_up, "_PATIENCE_S", 0.0)

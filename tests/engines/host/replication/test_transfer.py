@@ -17,7 +17,7 @@ from icestake.engines.host.transport.streams import Streams
 from icestake.stake.ports import Reading
 from icestake.storage import ack_log
 from icestake.storage.ack_log import Ack
-from tests.engines.host.support import LOOPBACK, eventually
+from tests.engines.host.support import LOOPBACK, PATIENCE_S, PORTS, eventually
 
 PAST = [Ack(t_s, 0, Reading(0, 0, t_s, 1.0)) for t_s in range(10_000)]  # 490 kB, or a dozen windows of datagrams
 
@@ -83,7 +83,7 @@ class Pair:
     """Two real hosts' mirrors in one thread."""
 
     def __init__(self, stack, folder, is_port_taken):
-        ends = [stack.enter_context(socket.create_server((LOOPBACK, 0))) for _ in range(2)]
+        ends = [stack.enter_context(socket.create_server((LOOPBACK, next(PORTS)))) for _ in range(2)]
         hosts = [Address(*end.getsockname()) for end in ends]
         for end in ends * (not is_port_taken):
             end.close()
@@ -106,7 +106,8 @@ class Pair:
 
 
 @pytest.mark.parametrize("trouble", [None, "the port is taken", "strangers"])
-def test_a_long_log_goes_by_a_stream_or_else_by_datagrams(tmp_path, trouble):
+def test_a_long_log_goes_by_a_stream_or_else_by_datagrams(tmp_path, monkeypatch, trouble):
+    monkeypatch.setattr("icestake.engines.host.transport.streams._IDLE_S", PATIENCE_S)  # or a stall would close it
     with ExitStack() as stack:
         pair = Pair(stack, tmp_path, trouble == "the port is taken")
         for junk in (b"", b"\xff" * 100, b"\x10\0\0\0" + bytes(99)) * (trouble == "strangers"):
