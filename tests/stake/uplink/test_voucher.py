@@ -56,6 +56,23 @@ def test_every_standing_that_a_label_passes_holds_the_region_and_has_every_alarm
     assert passed > 0.85 * 5 * DAY_S / 300 and len(office.standings) < 100
 
 
+def times_of_standings(office, may_bar):
+    """In rounds, at a stake that has news in every round for twelve hours."""
+    voucher = Voucher("a", 7, MODEL, Account(address("a")), office, None)
+    for now_s in range(60, int(DAY_S / 2), 60):
+        voucher.review(now_s, estimate(900.0, 2.0), 255)
+        voucher.note_news(now_s, may_bar, is_alarm=True)
+    return [each.t_s / 60 for each in office.standings]
+
+
+def test_standings_thin_out_while_no_receipt_comes_unless_they_bar_ground():
+    assert times_of_standings(Office(), may_bar=False) == [1, 61, 181, 421, 661]
+    assert times_of_standings(Office(), may_bar=True) == list(range(1, 720, 10))
+    prompt = Office()
+    prompt.is_awaited = lambda parcel: False
+    assert times_of_standings(prompt, may_bar=False) == list(range(1, 720, 10))
+
+
 def test_a_calm_stake_sends_a_standing_a_day_and_shares_the_commonest_label():
     voucher = Voucher("a", 7, MODEL, Account(address("a")), office := Office(), None)
     for now_s in range(60, int(4 * DAY_S), 600):

@@ -21,6 +21,7 @@ GOOD_MARGIN_M = 1.0  # ... if that would have this much
 WAIT_ROUNDS = 60  # for such a region, after which any will do
 WARY_ROUNDS = 15  # after a restart, a pause or a silence, it vouches for nothing until its links have been ranged
 MOST_TOLD = 32
+MOST_DOUBLINGS = 2  # of `WAIT_ROUNDS`, as the wait for a receipt. See journal/radio/adrift-round-each-gateway.md
 
 
 class Voucher:
@@ -41,6 +42,8 @@ class Voucher:
         self._woke_s, self._wary_s = math.inf, self._void_s + WARY_ROUNDS * model.round_s  # until when
         self._next_s = 0.0  # before which it sends no other
         self._parcels: list[bytes] = []  # of the newest, until their receipts come
+        self._unreceipted = 0  # standings running that were replaced before their receipts came
+        self._held_back_s = -math.inf  # until then only news that bars ground replaces one that has no receipt
         self._alarmed_s = -math.inf  # when it last raised an alarm
         self._unheld_s = math.inf  # since when no circle has held its region
         self._first_s = math.inf  # when it had first had a way to a gateway for `WAIT_ROUNDS`
@@ -74,6 +77,7 @@ class Voucher:
     def repeat(self) -> None:
         """The way to the gateway has been out, so a standing without a receipt may be lost."""
         self._has_news |= bool(self._parcels)
+        self._held_back_s, self._unreceipted = -math.inf, 0
 
     def withdraw(self) -> float:
         """Stops repeating its newest standing, and returns the time of that."""
@@ -92,6 +96,10 @@ class Voucher:
                 self._account.drop_told(self._told[-1].items)
         if now_s < max(self._next_s, self._void_s + 1) or not self._is_due(now_s, estimate):
             return False
+        if self._parcels and self._told and now_s < self._held_back_s:  # or a gateway's backlog would only grow
+            return False
+        self._unreceipted = self._unreceipted + 1 if self._parcels else 0
+        self._held_back_s = now_s + min(self._wait_s * 2 ** min(self._unreceipted, MOST_DOUBLINGS), DAY_S / 4)
         is_repeat = now_s >= self._sent_s + self._daily_s > -math.inf
         is_news = self._has_bar or self._safe_s <= max(self._void_s, self._outgrown_s(now_s, estimate)) > -math.inf
         standing = self._standing(now_s, estimate)._replace(items=self._account.items(now_s))
