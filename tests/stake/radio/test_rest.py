@@ -78,6 +78,20 @@ def test_each_stake_can_pay_for_a_word_in_each_sweep_while_a_team_drives_by(own_
     assert words_paid(budget) > 55
 
 
+@pytest.mark.parametrize(("backlog_bytes", "least", "most"), [(0, 0.35, 0.5), (120, 0.6, 0.7)])
+def test_a_stake_lends_to_the_uplink_only_while_its_own_news_does_not_wait(backlog_bytes, least, most):
+    budget, survey, cargo = Budget(RadioSheet(), ROUND_S, 7200.0), 0, 0
+    budget.agenda.is_hauling = True
+    budget.agenda.post_bytes(Priority.BACKLOG, backlog_bytes)
+    budget.agenda.post_bytes(Priority.REPORT, 128)
+    for number in range(1, 201):
+        budget.refill(7200 + ROUND_S * number)
+        budget.spend(count := budget.available)
+        budget.spend(hauled := budget.limit(Priority.REPORT), Priority.REPORT)
+        survey, cargo = survey + count, cargo + hauled
+    assert least < survey / (survey + cargo) < most
+
+
 def test_a_gateway_and_its_neighbours_haul_for_a_single_urgent_parcel():
     ranks = Ranks(1, 1, 0.0)
     gateway, neighbour = ranks.carriers

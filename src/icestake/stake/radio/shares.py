@@ -40,7 +40,7 @@ PAYERS = {  # nothing is spent at the other priorities, whose demands only hold 
     Priority.PLACE: Service.MAP,
     Priority.BULK: Service.UPLINK,
 }
-LENT = -0.25, 0.25, 0.0  # of the refill, while the stake `is_hauling`
+LENT = -0.25, 0.25, 0.0  # of the refill, while the stake `is_hauling` and the survey has no backlog of its own
 PASSED = -0.2, 0.0, 0.1  # in place of that, while it sweeps for a team that drives by
 YIELDED = 0.0, 0.11, 0.0  # and while it is booked, so that even alarms leave the map so much
 _NOBODY = len(Service)
@@ -61,8 +61,9 @@ class Shares:
         """After a refill. `air_bytes` gives this stake's part of a load in that time, if frames collide."""
         self._sum_demands()
         agenda, is_booked = self._agenda, bool(self._agenda.sizes[Priority.WORD])
+        lends = agenda.is_hauling and not agenda.sizes[Priority.BACKLOG]
         for service, share in enumerate(SHARES):
-            lent = PASSED[service] if is_booked and agenda.is_passing else LENT[service] * agenda.is_hauling
+            lent = PASSED[service] if is_booked and agenda.is_passing else LENT[service] * lends
             refill = share.refill + lent - YIELDED[service] * is_booked
             most = max(share.bucket * self._depth, self._wanted[service])
             self._credits[service] = min(self._credits[service] + refill * gain, most)
