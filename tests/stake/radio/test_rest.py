@@ -7,7 +7,7 @@ import pytest
 from icestake.stake.gnss.beacons import NEWS_M
 from icestake.stake.gnss.receiver import coarseness
 from icestake.stake.ledger import records
-from icestake.stake.ledger.broadcast_replicas import BYTES_SHARE, ONWARD_SHARE, RELAYS, Spares
+from icestake.stake.ledger.broadcast_replicas import BYTES_SHARE, HAULING_SHARE, ONWARD_SHARE, RELAYS, Spares
 from icestake.stake.ledger.capacity import Means
 from icestake.stake.ledger.senders import Senders
 from icestake.stake.model import model_of
@@ -25,10 +25,10 @@ MEANS = Means(shared_bps=2000.0)
 LOGS = [[Reading(100 + link, 500, 600.0 * n, 50.0 + n) for n in range(1, 5)] for link in range(120)]
 
 
-def share_spent(spares, first, rounds):
+def share_spent(spares, first, rounds, is_hauling=False):
     """Of a stake's bytes."""
     times_s = [ROUND_S * number for number in range(first, first + rounds)]
-    sizes = [len(spares.compose(t_s, 90)) + MEANS.frame_bytes for t_s in times_s if t_s >= spares.due_s]
+    sizes = [len(spares.compose(t_s, 90, is_hauling)) + MEANS.frame_bytes for t_s in times_s if t_s >= spares.due_s]
     return sum(sizes) / (rounds * MEANS.round_bytes)
 
 
@@ -42,6 +42,13 @@ def test_lost_stakes_logs_are_passed_on_slowly_but_in_full():
     spares = relaying()
     assert 0.8 * ONWARD_SHARE < share_spent(spares, 0, 100) < 1.2 * ONWARD_SHARE
     share_spent(spares, 100, 2000)
+    assert spares.due_s == math.inf
+
+
+def test_a_stake_that_hauls_passes_them_on_more_slowly_still_and_drops_none():
+    spares = relaying()
+    assert 0.8 * HAULING_SHARE < share_spent(spares, 0, 400, is_hauling=True) < 1.2 * HAULING_SHARE < ONWARD_SHARE / 2
+    share_spent(spares, 400, 8000, is_hauling=True)
     assert spares.due_s == math.inf
 
 

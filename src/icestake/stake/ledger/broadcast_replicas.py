@@ -30,6 +30,7 @@ SAYINGS, RETELLINGS = 3, 2
 MOST_QUIET = 8192  # copies: what twelve neighbours with full logs offer on the default radio; 0.4 MB of the disk
 BYTES_SHARE, CREDIT_ROUNDS = 2 / 3, 5  # of a stake's, at most; one that slept may catch up on so many rounds
 ONWARD_SHARE = 0.12  # the same for those that are `_is_onward`. See journal/radio/why-a-survey-never-rested.md
+HAULING_SHARE = 0.03  # and at a stake that hauls for a gateway. See journal/radio/adrift-round-each-gateway.md
 YIELD_ROUNDS = 10  # to the refills and beliefs that follow a restart
 MOST_LIMITS = 4  # a stake takes spares up to so many times its limit, over the root of the hops that they have come
 FAR_HOPS = 9  # any further count as so many
@@ -179,7 +180,7 @@ class Spares:
         unsaid = next(iter(self._unsaid.values()))
         return max(len(wire.pack_spare(0, [next(iter(unsaid.times))], 255)[0]) + 1, WORTHWHILE_ROOM)
 
-    def compose(self, now_s: float, room: int) -> bytes:
+    def compose(self, now_s: float, room: int, is_hauling: bool = False) -> bytes:
         section, has_onward = b"", False
         for topic, unsaid in list(self._unsaid.items()):
             if self._is_onward(unsaid) and now_s < self._onward_s:
@@ -196,7 +197,7 @@ class Spares:
         self._sort()
         paid_s = (len(section) + self._means.frame_bytes) / self._means.round_bytes * self._round_s
         if has_onward and now_s >= self._hurried_s:
-            self._onward_s = now_s + paid_s / ONWARD_SHARE
+            self._onward_s = now_s + paid_s / (HAULING_SHARE if is_hauling else ONWARD_SHARE)
         if self._unsaid:
             self._due_s = max(self._due_s, now_s - CREDIT_ROUNDS * self._round_s) + paid_s / BYTES_SHARE
         return section

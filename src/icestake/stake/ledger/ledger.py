@@ -290,8 +290,8 @@ class Ledger:
         """About the room that everything but refills would take."""
         return len(self.head) + (self._exchange.outbox.prompt_bytes if self._exchange else 0)
 
-    def compose(self, now_s: float, room: int) -> bytes:
-        """The section for a frame that will be sent now: at most `room` bytes."""
+    def compose(self, now_s: float, room: int, is_hauling: bool = False) -> bytes:
+        """The section for a frame that will be sent now: at most `room` bytes. `is_hauling` is the agenda's."""
         if room < len(self.head):
             return b""
         self._composed_s, self._announcements = now_s, max(self._announcements - 1, 0)
@@ -301,7 +301,7 @@ class Ledger:
             section += exchange.outbox.compose(now_s, room - len(section))
             self._note(exchange.take_said(now_s))
         if spares := self._due_spares(now_s):
-            section += spares.compose(now_s, room - len(section))
+            section += spares.compose(now_s, room - len(section), is_hauling)
         return section if self.load.saving else section + self.overhearer.compose(room - len(section))
 
     def take_said(self) -> Synced:

@@ -157,7 +157,8 @@ class Speaker:
             else:
                 share = max(room - sum(len(item.body) + wire.SECTION_BYTES for item in items), for_ledger)
                 share = max(share, min(int(LEDGER_SHARE * room), ledger.prompt_bytes))
-            section = ledger.compose(now_s, min(share, room) - wire.SECTION_BYTES) if urgency else b""
+            share = min(share, room) - wire.SECTION_BYTES
+            section = ledger.compose(now_s, share, self._budget.agenda.is_hauling) if urgency else b""
             body = wire.section(wire.LEDGER, section) if section else b""
             calling = [item for item in items if item.call and not item.sends]
             call = self._call(section, calling) if framer.calm else b""
