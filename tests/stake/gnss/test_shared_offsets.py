@@ -89,7 +89,8 @@ def test_unproven_receivers_that_share_an_offset_mislead_nobody_on_fast_and_thin
     assert not scores.misleading.any()
 
 
-def test_a_mesh_that_holds_only_one_of_the_sound_receivers_clears_no_offset(tmp_path):
-    made = survey(Layout(130, 6, 47, neighbours=6, speed_m_per_day=20), 85, terrain={"max_speed_m_per_day": 40})
-    scores = with_four_wrong(tmp_path, made, 85, (15.3, -4.7))
+@pytest.mark.parametrize(("seed", "offset_m"), [(47, (15.3, -4.7)), (63, (14.7, 6.3))], ids=["untied", "bent"])
+def test_a_mesh_that_lacks_a_sound_receiver_or_is_still_bent_by_the_fixes_clears_no_offset(tmp_path, seed, offset_m):
+    made = survey(Layout(130, 6, seed, neighbours=6, speed_m_per_day=20), 85, terrain={"max_speed_m_per_day": 40})
+    scores = with_four_wrong(tmp_path, made, 85, offset_m)
     assert not scores.misleading.any() and scores.covered.mean(axis=1).min() >= 0.9

@@ -93,7 +93,9 @@ class Unexcluded:
         return not log_odds < math.log(EXCLUDED_ODDS)
 
     def _by_mesh_m(self, now_s: float, rounds: float) -> float:
-        beacons, (offset_m, explained, log_odds) = self._beacons, self._station.others(now_s).split_by_mesh(OFFSET_M)
+        """A mesh began on the fixes and keeps much of their error, so it must exclude a smaller offset."""
+        beacons = self._beacons
+        offset_m, explained, log_odds = self._station.others(now_s).split_by_mesh(OFFSET_M / SHOWN_REACH)
         self._is_shown = explained * (rounds > 0.5 * SETTLING_ROUNDS) > (STANDING if self._is_shown else MISFIT)
         settling = max(SETTLING_ROUNDS, min(HOP_ROUNDS * beacons.span_m / self._model.range_m, WATCH_ROUNDS))
         is_cleared = rounds > settling and log_odds < math.log(EXCLUDED_ODDS) and not self._is_shown
