@@ -27,7 +27,7 @@ from icestake.field.links.reading_age import readings_age_s
 from icestake.field.links.seams import Seams, SeamSearch, still_open
 from icestake.field.links.stepped import Suspects, stepped_links
 from icestake.field.past import Past
-from icestake.field.places import TIGHT_M, longest_axis_m
+from icestake.field.places import PAD_M, TIGHT_M, longest_axis_m
 from icestake.field.plan.terrain import Terrain, read_terrain
 from icestake.field.present import behind_s, is_abandoned, present_s, sure_s
 from icestake.field.shapes import polygons_of
@@ -48,6 +48,7 @@ from icestake.field.zones.enclosed import enclosed_ground
 from icestake.field.zones.forgotten import forgotten_bars
 from icestake.field.zones.hazard_files import read_hazards
 from icestake.field.zones.inspections import in_force, read_inspections, ridden_on, write_offs
+from icestake.field.zones.penned import TOLD_ROUNDS, pens
 from icestake.field.zones.returned import Looks, looks_s, returned
 from icestake.field.zones.riding import Rides
 from icestake.field.zones.silenced import silenced_bars
@@ -628,7 +629,9 @@ class Moment:
             bar for each in dated if len(each.link) for bar in link_bars(each, links, self._trail, shapely.Polygon())
         ]
         bars = [bar._replace(shows_a_gap=bool(np.isinf(self._missed_s[bar.links]).all())) for bar in bars]
-        bars = [self._less_enclosed(bar) if is_forsaken[bar.links].all() else bar for bar in bars]
+        doubted = np.concatenate([np.flatnonzero(np.isfinite(cut_s)), *(each.link for each in found)])
+        penned = self._pens(np.union1d(links.a[is_forsaken], links.b[is_forsaken]), doubted)
+        bars = [self._confined(bar, penned) if is_forsaken[bar.links].all() else bar for bar in bars]
         return [bar for bar in bars if not bar.area.is_empty] + self._silenced(cut_s) + self._awaited()
 
     def _awaited(self) -> list[Bar]:
@@ -640,10 +643,30 @@ class Moment:
         untold_s[self.written_off] = -np.inf
         return bars + awaited_bars(self._planned_links, untold_s[self._planned_links].max(axis=1), self._trail, False)
 
-    def _less_enclosed(self, bar: Bar) -> Bar:
+    def _pens(self, among: np.ndarray, doubted: np.ndarray) -> dict[int, shapely.Geometry]:
+        """Of those `among` these stakes that have vanished. The `doubted` links confine nothing."""
+        survey, stakes, links, xy = self.survey, self.stakes, self.survey.ranging.links, self.places
+        if not len(rows := np.flatnonzero(self.vanished & np.isin(stakes.stake, among))):
+            return {}
+        places, since_s = dict[int, shapely.Geometry](), np.full(len(xy), np.inf)
+        for row, stake in zip(rows.tolist(), stakes.stake[rows].tolist(), strict=True):
+            since_s[stake] = self._gone_s[stakes.names[stake]]
+            if row in self._held or np.isfinite(xy[stake, 0]):
+                places[stake] = self._held.get(row) or shapely.Point(xy[stake]).buffer(PAD_M, quad_segs=2)
+        heard_s = np.full(len(xy), -np.inf)
+        heard_s[stakes.stake[self.usable]] = self.t_s - stakes.age_s[self.usable]
+        watched_s = np.minimum(heard_s[links.a], heard_s[links.b]) - TOLD_ROUNDS * survey.round_s
+        watched_s[doubted] = -np.inf
+        ends = np.stack([xy[links.a], xy[links.b]], axis=1)
+        own = np.flatnonzero(np.isfinite(watched_s) & (np.hypot(*(ends[:, 0] - ends[:, 1]).T) <= survey.range_m))
+        return pens(places, since_s, ends[own], links.t_s[links.offsets[own]], watched_s[own], survey.range_m)
+
+    def _confined(self, bar: Bar, penned: dict[int, shapely.Geometry]) -> Bar:
+        """The bar of a link that was cut only when an end of it vanished."""
         links = self.survey.ranging.links
-        rings = [self._enclosed.get(end) for end in (*links.a[bar.links], *links.b[bar.links])]
-        return bar._replace(area=reduce(shapely.difference, filter(None, rings), bar.area))
+        ends = *links.a[bar.links], *links.b[bar.links]
+        area = reduce(shapely.intersection, filter(None, map(penned.get, ends)), bar.area)
+        return bar._replace(area=reduce(shapely.difference, filter(None, map(self._enclosed.get, ends)), area))
 
     def _silenced(self, cut_s: np.ndarray) -> list[Bar]:
         """Past the record's end every stake is unheard, which says nothing of it."""

@@ -97,3 +97,36 @@ def test_the_cut_alarms_about_a_dead_stake_bar_no_ground_that_its_neighbours_lin
         inland = shapely.Point(flowed(moment.t_s / HOUR_S)[dead] + 45 * EAST)
         assert (clear := moment.ground().clear).area > 20_000
         assert clear.contains(inland) == (moment.t_s == 240 * HOUR_S)
+
+
+def clear_beside_cuts(folder, dead, hour, torn=()):
+    """Of the ground 55 to 70 m from a dead stake, the share that its peers' alarms leave. No link is read again."""
+    lives, apart_m = np.arange(len(XY)) != dead, np.hypot(*(XY - XY[dead]).T)
+    run = write(
+        folder,
+        flowed,
+        hour,
+        runs=lambda then: lives | (then < DIES_H),
+        means=lambda links: links.without(links.t_s > DIES_H * HOUR_S),
+    )
+    place = shapely.Point(flowed(hour)[dead])
+    ring = place.buffer(70).difference(place.buffer(55))
+    without_m2 = Survey([run]).at(hour * HOUR_S).ground([]).clear.intersection(ring).area
+    pairs = [*((row, dead) for row in np.flatnonzero(lives & (apart_m < 90))), *torn]
+    cut = {"t_s": (DIES_H + 1) * HOUR_S, "kind": "cut", "raised": True}
+    alarms = pa.Table.from_pylist([cut | {"stake": f"S{a}", "about": f"S{b}"} for a, b in pairs], SCHEMAS["alarms"])
+    write_part(part_path(run, "alarms", "cuts"), alarms)
+    return Survey([run]).at(hour * HOUR_S).ground([]).clear.intersection(ring).area / without_m2
+
+
+def test_those_alarms_bar_no_more_than_a_lone_death_once_the_watched_links_round_it_have_had_time_to_tell(tmp_path):
+    assert clear_beside_cuts(tmp_path, DEAD, DIES_H + 64) > 0.9
+
+
+@pytest.mark.parametrize(
+    ("dead", "hours", "torn"),
+    [(DEAD, 50, ()), (3, 64, ()), (DEAD, 64, [(a, b) for a in range(24) for b in range(25, 49)])],
+    ids=["too soon", "at the edge", "its peers are cut off from each other"],
+)
+def test_they_bar_all_their_links_where_a_gap_could_run_on_unseen(tmp_path, dead, hours, torn):
+    assert clear_beside_cuts(tmp_path, dead, DIES_H + hours, torn) < 0.5
