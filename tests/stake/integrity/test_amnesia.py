@@ -26,7 +26,7 @@ def back(disk, firsts_s, *holes):
     """After these holes, with links to peers 1, 2 and so on that were first read at these times."""
     for from_s, to_s in holes:
         note_hole(disk, from_s, to_s)
-    amnesia = Amnesia(SimpleNamespace(address=OWN, peers=range(1, 17)), disk, None)
+    amnesia = Amnesia(SimpleNamespace(address=OWN, peers=range(1, len(firsts_s) + 1)[:16]), disk, None)
     amnesia.take([Reading(OWN, peer, first_s, 50.0) for peer, first_s in enumerate(firsts_s, 1)])
     return amnesia
 
@@ -83,6 +83,8 @@ def test_a_disk_that_was_tried_before_its_stake_was_planted_is_new_if_it_is_told
 def test_a_hole_counts_only_by_the_links_that_begin_after_it(new, wipes_s, forgotten_s):
     amnesia = back(MemoryDisk("s"), [OLD_S] * (6 - new) + [NEW_S] * new, HOLE)
     assert (amnesia.wipes_s(7000.0), amnesia.forgotten_s(7000.0)) == (wipes_s, forgotten_s)
+    assert amnesia.wipes_s(8 * DAY_S) == wipes_s
+    amnesia.look(9 * DAY_S, lambda among: dict.fromkeys(among, 1j))
     assert amnesia.wipes_s(9 * DAY_S) == wipes_s * (new > 1)
 
 
@@ -112,3 +114,11 @@ def test_in_a_crowd_only_those_new_links_count_that_lead_where_no_older_one_does
     amnesia = back(disk := MemoryDisk("s"), firsts_s := [OLD_S] * 20 + [NEW_S] * 6, HOLE)
     amnesia.look(7000.0, lambda among: {each: offsets[each] for each in among})
     assert amnesia.is_blind == bool(amnesia.wipes_s(7000.0)) == back(disk, firsts_s).is_blind == is_blind
+
+
+@pytest.mark.parametrize(("bearing_deg", "is_blind"), [(270, True), (70, False)])
+def test_one_new_link_is_enough_if_it_leads_where_no_older_one_does(bearing_deg, is_blind):
+    offsets = {n: cmath.rect(3, math.radians(each)) for n, each in enumerate([0, 45, 90, 135, 180, bearing_deg], 1)}
+    amnesia = back(MemoryDisk("s"), [OLD_S] * 5 + [NEW_S], HOLE)
+    amnesia.look(7000.0, lambda among: {each: offsets[each] for each in among})
+    assert amnesia.is_blind == is_blind

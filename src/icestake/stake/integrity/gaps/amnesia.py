@@ -24,7 +24,7 @@ CROSSED_SHARE = 0.2  # of its links: a gap beside a stake crosses more, and in a
 NEW_DISK_S = DAY_S  # a link that begins so long after the stake's first new one is new, and not forgotten
 ASKING_S = 900.0  # until a blind stake asks its neighbours again. The waits double
 ANSWERS = 3  # tellings of its own last hole, each time that it is asked
-# A stake in a crowd keeps changing its peers. Along a forgotten gap, its older links leave half the compass empty.
+# Along a forgotten gap, the older links leave half the compass empty. That tells it from a mere change of peers.
 EMPTY_RAD, ASIDE_RAD = math.radians(120), math.radians(30)  # a sector between them; and a new link from its sides
 PLACED_SHARE, LOOK_S = 0.75, 120.0  # of its peers, before it goes by their bearings; and how often it does
 _NEVER = -math.inf
@@ -38,7 +38,6 @@ class _Doubt(NamedTuple):
     links: int  # that may be forgotten
     blind_since_s: float  # or infinity
     until_s: float  # no link that begins later counts
-    is_crowded: bool
 
 
 def is_outward(link: complex, older: Iterable[complex]) -> bool:
@@ -62,7 +61,8 @@ class Amnesia:
         self._whole_s = max([*(each for (each,) in whole), *(each.to_s for each in holes)], default=_NEVER)
         self._peers_s: dict[int, float] = dict(_PEERS.load(disk))  # the same, by address
         self._first_s: dict[int, float] = {}  # of each link's readings, likewise
-        self._outward = {each for (each,) in _OUTWARD.load(disk)}  # the links of a crowd that count
+        self._outward = {each for (each,) in _OUTWARD.load(disk)}  # the new links that lead where no older one does
+        self._judged: set[int] = set()  # those whose bearings this life has seen
         self._doubts: list[_Doubt] = []
         self._look_s, self._ask_s, self._asking_s, self._answers = _NEVER, _NEVER, ASKING_S, 0
         self.reminded_until_s = max(self._whole_s, _NEVER if blank_s is None else blank_s) + NEW_DISK_S  # of its gaps
@@ -80,7 +80,7 @@ class Amnesia:
         if self._first_s != known:
             self._doubts = [self._judge(each.hole) for each in self._doubts]
         if len(self._first_s) > len(known):
-            self._ask_s, self._asking_s = _NEVER, ASKING_S
+            self._look_s, self._ask_s, self._asking_s = _NEVER, _NEVER, ASKING_S
 
     def hear(self, now_s: float, body: bytes) -> bool:
         """Takes a neighbour's word, and returns whether it owes an answer.
@@ -101,13 +101,15 @@ class Amnesia:
 
     def look(self, now_s: float, offsets_to: Callable[[Iterable[int]], dict[int, complex]]) -> None:
         """For a stake that is usable."""
-        if now_s < self._look_s or not (holes := [each.hole for each in self._doubts if each.is_crowded]):
+        if now_s < self._look_s or not (holes := [each.hole for each in self._doubts if each.hole.from_s > _NEVER]):
             return
         self._look_s, peers, offsets = now_s + LOOK_S, self._neighbours.peers, offsets_to(self._first_s)
         if len(offsets_to(peers)) >= PLACED_SHARE * len(peers):
             since_s = min(each.heard_s for each in holes)
             older = [apart for each, apart in offsets.items() if self._first_s[each] < since_s]
-            outward = {each for each, apart in offsets.items() if is_outward(apart, older)}
+            self._judged |= offsets.keys()
+            newer = (each for each in offsets if self._first_s[each] >= since_s)
+            outward = {each for each in newer if is_outward(offsets[each], older)}
             if (outward := outward | (self._outward - offsets.keys())) != self._outward:
                 self._outward = outward
                 self._keep([each.hole for each in self._doubts])
@@ -153,23 +155,32 @@ class Amnesia:
         return max((each.from_s for each in blind if each.from_s > _NEVER), default=math.inf)
 
     def _settle(self, now_s: float) -> None:
-        left = [each.hole for each in self._doubts if each.blind_since_s < math.inf or now_s < each.until_s]
+        left = [each.hole for each in self._doubts if self._stands(each, now_s)]
         if self._first_s and len(left) < len(self._doubts):
             self._keep(left)
 
+    def _stands(self, doubt: _Doubt, now_s: float) -> bool:
+        """It outlasts its day while a peer with a new link has yet to be placed."""
+        if doubt.blind_since_s < math.inf or now_s < doubt.until_s:
+            return True
+        unjudged = self._first_s.keys() - self._judged if doubt.hole.from_s > _NEVER else ()
+        newer = (each for each in unjudged if doubt.hole.heard_s <= self._first_s[each] < doubt.until_s)
+        return any(each in self._neighbours.peers for each in newer)
+
     def _judge(self, hole: Hole) -> _Doubt:
+        """One new link that leads outward may be all that spans a wide gap. In a crowd, no other counts."""
         firsts_s, links, blind_since_s = self._first_s, 0, math.inf
         older = sum(each < hole.heard_s for each in firsts_s.values()) * (hole.from_s > _NEVER)
         is_crowded = len(firsts_s) > MAX_PEERS and older >= MAX_PEERS / 2
-        doubted = self._outward & firsts_s.keys() if is_crowded else firsts_s
-        doubted_s = [firsts_s[each] for each in doubted if self._peers_s.get(each, math.inf) >= hole.from_s]
-        least = FEWEST_TORN if is_crowded else max(FEWEST_TORN, CROSSED_SHARE * len(firsts_s))
+        doubted = {each: t_s for each, t_s in firsts_s.items() if self._peers_s.get(each, math.inf) >= hole.from_s}
         for since_s in hole.heard_s, hole.to_s:
-            anew_s = [each for each in doubted_s if each >= since_s]
-            until_s = min(anew_s, default=since_s) + NEW_DISK_S
-            links = max(links, count := sum(each < until_s for each in anew_s))
-            blind_since_s = min(blind_since_s, since_s if count >= least else math.inf)
-        return _Doubt(hole, links, blind_since_s, until_s, is_crowded)
+            until_s = min((t_s for t_s in doubted.values() if t_s >= since_s), default=since_s) + NEW_DISK_S
+            anew = {each for each, t_s in doubted.items() if since_s <= t_s < until_s}
+            outward = anew & self._outward if hole.from_s > _NEVER else set()
+            links = max(links, count := len(outward if is_crowded else anew))
+            if outward or count >= max(FEWEST_TORN, CROSSED_SHARE * len(firsts_s)):
+                blind_since_s = min(blind_since_s, since_s)
+        return _Doubt(hole, links, blind_since_s, until_s)
 
     def _keep(self, holes: list[Hole]) -> None:
         if not holes:
