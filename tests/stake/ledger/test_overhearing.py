@@ -276,12 +276,41 @@ def test_a_submission_is_beyond_its_askers_neighbours_once_it_is_echoed_though_t
     assert all(set(node.disk) == acknowledged(net) for node in beyond)
 
 
+@pytest.mark.parametrize("how", ["restart", "scarce"])
+@pytest.mark.parametrize("asks", [True, False], ids=["asker", "other end"])
+def test_the_frames_that_acknowledge_a_thin_ends_reading_also_have_it_passed_on(how, asks):
+    """Both ends then fall silent for good, so nothing can have waited on them."""
+    net = strained([(0, 1), (1, 2), (2, 3), (3, 4)], how)
+    lone, thin, first, second, third = net.nodes
+    net.run(4)
+    asker, peer = (thin, lone) if asks else (lone, thin)
+    asker.ledger.measured(peer.address, net.t_s, 45.0)
+    while not (list(first.disk) if asks else net.acks):
+        net.run(1)
+    thin.silent = lone.silent = True
+    net.run(5)
+    assert set(second.disk) == acknowledged(net) != set() and not list(third.disk)
+
+
+@pytest.mark.parametrize(("count", "sayings"), [(6, 1), (7, 0)])
+def test_one_saying_passes_a_reading_on_and_an_end_with_six_neighbours_needs_none(count, sayings):
+    net = Net(all_in_earshot(count), loss=0.0)
+    net.run(12)
+    with patch.object(wire, "unpack", wraps=wire.unpack) as unpack:
+        net.nodes[0].ledger.measured(net.nodes[1].address, net.t_s, 45.0)
+        net.run(20)
+    assert net.acks and len({call.args[1] for call in unpack.mock_calls if wire.EVERYONE in call.args[0]}) == sayings
+
+
 def test_a_restart_does_not_forget_which_submissions_are_yet_to_be_retold():
     net = strained([(each, each + 1) for each in range(4)], "scarce")
-    asker, peer, _, second, third = net.nodes
+    asker, peer, first, second, third = net.nodes
     net.run(12)
+    first.silent = True  # so it misses the echo
     assert submit(net, asker, "tape", peer, 45.0)
-    net.run(30)
+    net.run(15)
+    first.silent = False
+    net.run(15)
     assert net.acks and not list(second.disk)
     net.restart(peer)
     net.run(20)

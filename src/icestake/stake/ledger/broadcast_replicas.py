@@ -26,7 +26,7 @@ from icestake.stake.ledger.senders import Senders
 from icestake.stake.ports import ADDRESS_BYTES, Reading
 
 RELAYS, RELAYS_AGAIN = 255, 4  # by stakes to which they are new: from the end, and after a restart
-SAYINGS, RETELLINGS = 3, 2
+SAYINGS, RETELLINGS = 3, 1  # its echo has told a submission once already
 MOST_QUIET = 8192  # copies: what twelve neighbours with full logs offer on the default radio; 0.4 MB of the disk
 BYTES_SHARE, CREDIT_ROUNDS = 2 / 3, 5  # of a stake's, at most; one that slept may catch up on so many rounds
 ONWARD_SHARE = 0.12  # the same for those that are `_is_onward`. See journal/radio/why-a-survey-never-rested.md
@@ -114,7 +114,7 @@ class Spares:
         self._add(readings, relays, RETELLINGS, now_s, is_local=True)
 
     def is_untold(self, reading: Reading) -> bool:
-        """Whether its first retelling is yet to come."""
+        """Whether its retelling is yet to come."""
         unsaid = self._unsaid.get((_ends(reading), True))
         return unsaid is not None and unsaid.times.get(reading, 0) >= RETELLINGS
 

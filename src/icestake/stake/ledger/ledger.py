@@ -19,7 +19,7 @@ from icestake.stake.ledger.capacity import LEAST_ROOM, Means
 from icestake.stake.ledger.cursor import hash_of
 from icestake.stake.ledger.disk import DERIVED_ID, Disk, DiskDamagedError, DiskError, Entry, each_once, peer_of
 from icestake.stake.ledger.exchange import Exchange, Synced
-from icestake.stake.ledger.overhearing import Overhearer
+from icestake.stake.ledger.overhearing import THIN, Overhearer
 from icestake.stake.ledger.pending import NOTHING, OWN_FRAME, RIDE_ALONG, Link
 from icestake.stake.ledger.replicas import MISSING_ROUNDS, Copies
 from icestake.stake.ledger.senders import MAX_SENDERS, News, RollCall, Rota, Senders
@@ -57,7 +57,7 @@ class Ledger:
         self.load = Load(own_address, means, self.senders, round_s, now_s)
         self.copies = Copies(own_address, self.senders, self.load, means, round_s, now_s)
         self.admission = Admission(self.load, self.senders, means, round_s)
-        self.overhearer = Overhearer(own_address)
+        self.overhearer = Overhearer(own_address, round_s, means.max_room)
         self._roll_call = RollCall(self.senders, round_s, means.is_slow, means.is_cramped)
         self._rota = Rota(own_address, self.senders, round_s, now_s)
         self._own, self._tag = own_address, wire.tag(own_address)
@@ -233,7 +233,8 @@ class Ledger:
         exchange, is_busy = self._exchange, self._announcements or self._failing or self._taken or self._doubts
         if not exchange or is_busy or self.load.saving or not is_waiting:
             return -math.inf
-        return min(exchange.outbox.due_s, exchange.spares.due_s, self.copies.due_s, self._roll_call.due_s)
+        says_s = min(exchange.outbox.due_s, exchange.spares.due_s, self.overhearer.due_s)
+        return min(says_s, self.copies.due_s, self._roll_call.due_s)
 
     @property
     def only_offers(self) -> bool:
@@ -254,11 +255,11 @@ class Ledger:
         if self._announcements and self._is_rested(now_s, HUSHED_ROUNDS if is_rare else ANNOUNCE_ROUNDS):
             return OWN_FRAME
         urgency = self._exchange.outbox.urgency(now_s) if self._exchange else NOTHING
-        if self._due_spares(now_s):
+        if self._due_spares(now_s) or (now_s >= self.overhearer.due_s and not self.load.saving):
             return OWN_FRAME
         if self.load.hushed and not (self._is_rested(now_s) or self.load.pressed or self.load.is_hub):
             urgency = min(urgency, RIDE_ALONG)
-        return urgency or (RIDE_ALONG if self.head or self.overhearer.codes else NOTHING)
+        return urgency or (RIDE_ALONG if self.head or self.overhearer.codes or self.overhearer.least_room else NOTHING)
 
     def overdue(self, now_s: float) -> bool:
         """True if a new reading is running late: stop ranging, and give `compose` a whole frame without delay."""
@@ -283,12 +284,14 @@ class Ledger:
         room = self._exchange.outbox.least_room(now_s, most) if self._exchange else 0
         if spares := self._due_spares(now_s):
             room = max(room, spares.least_room)
-        return min(head + room, self.means.max_room)
+        if not self.load.saving:
+            room = max(room, self.overhearer.least_room)
+        return min(head + len(self._plea) + room, self.means.max_room)
 
     @property
     def prompt_bytes(self) -> int:
         """About the room that everything but refills would take."""
-        return len(self.head) + (self._exchange.outbox.prompt_bytes if self._exchange else 0)
+        return len(self.head + self._plea) + (self._exchange.outbox.prompt_bytes if self._exchange else 0)
 
     def compose(self, now_s: float, room: int, is_hauling: bool = False) -> bytes:
         """The section for a frame that will be sent now: at most `room` bytes. `is_hauling` is the agenda's."""
@@ -298,11 +301,16 @@ class Ledger:
         self._composed += 1
         section = self.head
         if exchange := self._exchange:
-            section += exchange.outbox.compose(now_s, room - len(section))
+            plea = self._plea
+            records = exchange.outbox.compose(now_s, room - len(section + plea))
+            section += records and plea + records
             self._note(exchange.take_said(now_s))
+        if self.load.saving:
+            return section
         if spares := self._due_spares(now_s):
             section += spares.compose(now_s, room - len(section), is_hauling)
-        return section if self.load.saving else section + self.overhearer.compose(room - len(section))
+        section += self.overhearer.pass_on(room - len(section))  # after its own, since any neighbour can say these
+        return section + self.overhearer.compose(room - len(section))
 
     def take_said(self) -> Synced:
         """The readings whose answers `compose` has just said. If they are not taken, the next `sync` returns them."""
@@ -360,6 +368,11 @@ class Ledger:
         link = self._links.get(peer_of(reading, self._own))
         return link is not None and reading in link.offers.owed
 
+    @property
+    def _plea(self) -> bytes:
+        """What goes ahead of its records. With one neighbour, only the other end would hear it."""
+        return wire.PASS_ON if 1 < self.load.census < THIN and self._exchange and self._exchange.outbox.has_new else b""
+
     def _is_rested(self, now_s: float, rounds: float = ANNOUNCE_ROUNDS) -> bool:
         return now_s >= self._composed_s + rounds * self._round_s
 
@@ -388,7 +401,9 @@ class Ledger:
         is_busy = is_busy or any(link.tries <= self.means.tries for link in self._links.values())
         if exchange and not is_busy and exchange.outbox.urgency(now_s) == NOTHING:
             quiet_s = min(exchange.outbox.quiet_until_s, exchange.spares.due_s, self._rota.due_s)
-            self.idle_until_s = min(quiet_s, self.copies.due_s, self._roll_call.due_s, load.rises_s)
+            self.idle_until_s = min(
+                quiet_s, self.overhearer.due_s, self.copies.due_s, self._roll_call.due_s, load.rises_s
+            )
 
     def _between_wakes(self, act: Callable[[Exchange], bool]) -> bool:
         done = bool(self._attempt(act))
@@ -430,7 +445,7 @@ class Ledger:
                 spares += [
                     each for each in records if isinstance(each, wire.Spare) and (is_followed or not each.is_local)
                 ]
-                overheard += self.overhearer.hear(sender, records) if is_followed else ()
+                overheard += self.overhearer.hear(sender, records, self._now_s) if is_followed else ()
             if any(news in (News.MET, News.RESTARTED) for *_, news in self._inbox):
                 exchange.spares.say_again(self._now_s)
             if not exchange.is_stuck:

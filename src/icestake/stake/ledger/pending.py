@@ -350,6 +350,16 @@ class Outbox:
         return not (self._has_submissions or any(link.doubted_s > NEVER or link.asking for link in self.links.values()))
 
     @property
+    def has_new(self) -> bool:
+        """Whether a section may have an offer, a quote or an echo."""
+        firsts = (next(iter(link.repairs.owed.values()), None) for link in self.links.values())
+        return (
+            any(link.offers.owed for link in self.links.values())
+            or any(each.quote for each in (*self._answers.values(), *self._repeats.values()))
+            or any(cargo in (Cargo.ECHO, Cargo.PROMPT_ECHO) for cargo in firsts)
+        )
+
+    @property
     def only_offers(self) -> bool:
         return self.is_routine and not self._answers
 

@@ -28,6 +28,7 @@ FIRST_NOTICED, NOTICE_STEP = 0.75, 1 / 40  # of a stake's limit
 # Header bytes. Each kind takes the values up to the next.
 _HELD, _BUSY, _NOTICE, _REFILLING, _REFUSED, _CURSOR, _BATCH = 0x00, 0x10, 0x20, 0x30, 0x40, 0x44, 0x46
 _QUOTE, _BUSY_QUOTE = 0x7E, 0x7F
+PASS_ON = bytes((_NOTICE,))  # no notice is blank. Its sender has few neighbours: pass on the readings that follow
 _SHORT_BATCH = _QUOTE - _BATCH - 1  # a header holds a length up to this
 
 
@@ -90,6 +91,7 @@ class Overheard(NamedTuple):
     cargo: Cargo
     body: bytes
     ends: tuple[int, int]  # its sender and its addressee
+    is_thin: bool = False  # it came after `PASS_ON`
 
     def readings(self) -> list[Reading]:
         """None if it is malformed."""
@@ -145,7 +147,7 @@ def stamp_of(section: bytes) -> bytes:
 def head_of(section: bytes) -> bytes:
     """The stamp and the notice."""
     at = STAMP_BYTES if section and section[0] & STAMP_FLAG else 0
-    return section[: at + (at < len(section) and _NOTICE <= section[at] < _REFUSED)]
+    return section[: at + (at < len(section) and _NOTICE < section[at] < _REFUSED)]
 
 
 def pack_notice(fill: float, refilling: bool) -> bytes:
@@ -154,7 +156,7 @@ def pack_notice(fill: float, refilling: bool) -> bytes:
 
 
 def notice_of(after_stamp: bytes) -> Notice | None:
-    if not (after_stamp and _NOTICE <= (header := after_stamp[0]) < _REFUSED):
+    if not (after_stamp and _NOTICE < (header := after_stamp[0]) < _REFUSED):
         return None
     return Notice(FIRST_NOTICED + (header % 16 - 1) * NOTICE_STEP if header % 16 else 0.0, header >= _REFILLING)
 
@@ -226,13 +228,15 @@ def unpack(section: bytes, sender: int, receiver: int, overhears: bool = False) 
 
     Raises ValueError if it is malformed.
     """
-    at, own_tag = len(stamp_of(section)), tag(receiver)
+    at, own_tag, is_thin = len(stamp_of(section)), tag(receiver), False
     records: list[Record] = []
     while at < len(section):
         start, header, at = at, section[at], at + 1
         if header < _NOTICE:
             at += (header % MAX_GROUP + 1) * CODE_BYTES
             records.append(Answers(Reply.HELD, section[start + 1 : at], header >= _BUSY))
+        elif header == _NOTICE:
+            is_thin = True
         elif _REFUSED <= header < _CURSOR:
             at += CODE_BYTES
             records.append(Answers(Reply(header - _REFUSED), section[start + 1 : at]))
@@ -243,7 +247,7 @@ def unpack(section: bytes, sender: int, receiver: int, overhears: bool = False) 
                 raise ValueError("a quote of no offer")
             at += BATCH_BYTES + size
             if overhears or section[start + 2 : at - size] == own_tag:
-                records += _unpack_quote(section[start:at], sender, receiver)
+                records += _unpack_quote(section[start:at], sender, receiver, is_thin)
         elif header >= _CURSOR:
             size = COUNT_BYTES + SUM_BYTES if header < _BATCH else header - _BATCH
             if not size:
@@ -255,7 +259,7 @@ def unpack(section: bytes, sender: int, receiver: int, overhears: bool = False) 
             elif named[1:] == EVERYONE and header >= _BATCH:
                 records.append(Spare(named[0], _unpack_spare(body), _cargo_of(body) is Cargo.COPY))
             elif overhears and header >= _BATCH and (ends := (sender, int.from_bytes(named, "little")))[1] != sender:
-                records.append(Overheard(code(section[start:at], *ends), _cargo_of(body), body, ends))
+                records.append(Overheard(code(section[start:at], *ends), _cargo_of(body), body, ends, is_thin))
     if at > len(section):
         raise ValueError("the section ends early")
     return records
@@ -269,12 +273,13 @@ def _unpack_addressed(record: bytes, body: bytes, ends: tuple[int, int]) -> Curs
     return Batch(quoted, *_unpack_batch(body, ends))
 
 
-def _unpack_quote(record: bytes, sender: int, receiver: int) -> list[Record]:
+def _unpack_quote(record: bytes, sender: int, receiver: int, is_thin: bool) -> list[Record]:
     """It is as if the offer had been heard, and then its answer."""
     ends, body = (int.from_bytes(record[2 : 1 + BATCH_BYTES], "little"), sender), record[1 + BATCH_BYTES :]
     quoted = code(record[1:2] + tag(sender) + body, *ends)
     answer = Answers(Reply.HELD, quoted, record[0] == _BUSY_QUOTE)
-    return [answer] if ends[0] in (receiver, sender) else [Overheard(quoted, _cargo_of(body), body, ends), answer]
+    offer = Overheard(quoted, _cargo_of(body), body, ends, is_thin)
+    return [answer] if ends[0] in (receiver, sender) else [offer, answer]
 
 
 def _cargo_of(body: bytes) -> Cargo:

@@ -1,8 +1,6 @@
-"""The readings that deserve more copies than their acknowledgement gave them, until they have been said again.
+"""The submissions that were offered to this stake, until it has said each once more, since nobody can measure one anew.
 
-Those are the readings of a stake with few neighbours, which pass them on, and submissions, which nobody can measure
-again. A submission is marked in the commit that makes it firm, since the other end's neighbours have no copy until
-then. A stale mark costs one telling. A measured reading was quoted before it was acknowledged, and needs none.
+Each is marked in the commit that makes it firm. A stale mark costs one telling.
 See journal/readings/the-answer-quotes-the-offer.md.
 """
 
@@ -12,10 +10,10 @@ from icestake.stake.ledger.backlog import CROWD
 from icestake.stake.ledger.broadcast_replicas import Spares
 from icestake.stake.ledger.cursor import name_of, names_in
 from icestake.stake.ledger.log import Log
+from icestake.stake.ledger.overhearing import THIN
 from icestake.stake.ports import Reading
 
 SLOT, MOST_MARKS = "untold", 256
-THIN = 6  # a stake that hears fewer others has all its readings passed on by them
 
 
 class Untold:
@@ -32,12 +30,12 @@ class Untold:
 
     def wanted(self, readings: Iterable[Reading], census: int) -> list[Reading]:
         """In a crowd, the asker's dozen followers are enough."""
-        return [each for each in readings if census < THIN or (census <= CROWD and each.key and each.b == self._own)]
+        return [each for each in readings if census <= CROWD and each.key and each.b == self._own]
 
     def slots(self, new: list[Reading], spares: Spares) -> dict[str, bytes]:
         """For the commit that makes the new ones firm. Empty if the marks have not changed."""
         self._begun = list(filter(spares.is_untold, self._begun))
-        marked = [each for each in (*self._begun, *self.waiting, *new) if each.key]
+        marked = [*self._begun, *self.waiting, *new]
         was, self._saved = self._saved, b"".join(map(name_of, marked[-MOST_MARKS:]))
         return {SLOT: self._saved} if self._saved != was else {}
 
