@@ -23,6 +23,6 @@ If the two offers cross, both ends acknowledge the same id, as a crash could alr
 **What went.** The giving back, the wait of 15 rounds for it, and their traffic after every restart. A row no longer takes on the error of a stake's clock, which could be minutes.
 
 **What stays.** No format changes, and no stored reading is renamed. The search for twins now serves only for what releases up to 0.10.0 stored, so an upgrade does not store those rows again.
-Such a row still gets a second name if both its ends lose it after the upgrade, and a host also loses both its note of the row and `acks/`. Its old name holds a clock's error, which nothing can work out again from the row.
+Such a row still gets a second name if both its ends lose it after the upgrade, and a host also loses its note of the row. Its old name holds a clock's error, which nothing can work out again from the row.
 
 **Tests.** `test_a_row_is_one_reading_though_its_ends_lose_it_and_all_who_have_a_copy_are_silent`, and `test_a_logs_row_is_acknowledged_and_used_once_whichever_ends_are_handed_it`.

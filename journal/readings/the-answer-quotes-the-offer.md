@@ -42,7 +42,7 @@ I first marked measured readings too. In the property test with sections of 40 b
 I listed the readings that seed 3 still loses. All are of one corner of the survey, where the faults took nearly every stake. In ten of the eleven, neither end had more than one neighbour left, and in three none had any. Some wipe beats any number of copies.
 
 **A thin end could pass its readings on at once** on a scarce radio too. On `wipe-scarce` that loses 0, 0 and 1 readings in place of 0, 3 and 9. But the open share falls from 0.242 to 0.190, and the `small budget` case of `test_an_unusual_data_sheet_still_maps_the_survey` falls to 0.81, under its limit of 0.85.
-So it is only in `benchmarks/tradeoffs/patches/retell-at-once.patch`, with its test. The wait after a restart stands there too.
+So it was left out, until [the offer itself came to ask for that](the-offer-asks-to-be-passed-on.md).
 
 On the radio of `frostmark-field`, with 200 stakes and one seed, the ledger's bytes a stake and round fell from 25.4 to 19.5 in the first 20 rounds, and from 20.8 to 18.8 in rounds 100 to 140, when second and third results fall due.
 The open share was 0.897 and 0.902. I had expected the ledger's bytes to halve.
