@@ -45,6 +45,6 @@ Then `torn_links` barred 279 links for about a day, which left no ground clear. 
 The links of three dead stakes never can be, so a third of the survey was still closed when the run ended. That, and not the newer stake, is what parts D's clear share from C's.
 At the rate of these runs' glitches, I estimate some twenty such pairs in a full `season`. A break on a single link should end when that link is back. That is not built.
 
-**The list lost a crevasse.** On day 80 of B, the central inventory went from two entries to one, and gave the first one's id to the second. They lay 143 m apart, and the lost one was 1.1 m wide. No part of either was clear ground at six looks from day 70 to 84, and the office still listed both. The cause is not traced.
+**The list lost a crevasse.** On day 80 of B, the central inventory went from two entries to one, and gave the first one's id to the second. They lay 143 m apart, and the lost one was 1.1 m wide. No part of either was clear ground at six looks from day 70 to 84, and the office still listed both. [A bar had been taken for a crevasse](../crevasses/a-bar-was-taken-for-a-crevasse.md).
 
 **The office trails** by up to 0.08 in the larger surveys. The links round a dead or silenced stake stay barred there for a day or two, and in B up to four living stakes were overdue on calm days.

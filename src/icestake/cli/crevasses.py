@@ -78,11 +78,12 @@ def _print_line(line: dict[str, Any], first_seen: str) -> None:
 
     rate = f"now {_rate(line).strip()}" if line["has_rate"] else "at a rate that is not known"
     missing = f"    {unmeasured_text(line['unmeasured_s'])}\n" * bool(line["unmeasured_s"])
+    includes = f"    has grown together with {line['includes']}\n" * bool(line["includes"])
     (x0, y0), *_, (x1, y1) = line["line"]
     click.echo(
         f"  {line['id']} ({line['state']}), first seen at {first_seen}\n"
         f"    opened {line['opening_m']:.2f} m ({line['opening_low_m']:.2f} to {line['opening_high_m']:.2f}), "
-        f"{rate}\n{missing}"
+        f"{rate}\n{missing}{includes}"
         f"    {line['length_m']:,.0f} m long, from {x0:.0f},{y0:.0f} to {x1:.0f},{y1:.0f}"
     )
 

@@ -363,7 +363,7 @@ def _crevasse_text(row: Data) -> str:
     was = "" if row["earlier_opening_m"] is None else f", from {row['earlier_opening_m']:.2f}"
     change = row["change"] + ", suspected" * (row["state"] == "suspected" != row["change"])
     rate = f"{100 * row['rate_m_per_day']:.1f} cm/day" if row["has_rate"] else "its rate is not known"
-    remarks = [rate, unmeasured_text(row["unmeasured_s"])]
+    remarks = [rate, unmeasured_text(row["unmeasured_s"]), row["includes"] and f"includes {row['includes']}"]
     remarks += [f"OPEN TO ROUTES by inspection {name}" for name in row["opened_by"]]
     return (
         f"{row['id']} ({change}) at {place_text(row['at'])}: opened {row['opening_m']:.2f} m "

@@ -26,6 +26,7 @@ _CREVASSE_COLUMNS = pa.schema(
     | dict.fromkeys(("opening_m", "opening_low_m", "opening_high_m"), pa.float64())
     | dict.fromkeys(("rate_m_per_day", "low_m_per_day", "high_m_per_day", "length_m"), pa.float64())
     | {"links": pa.int64(), "history": pa.string(), "has_rate": pa.bool_(), "unmeasured_s": pa.float64()}
+    | {"includes": pa.string()}
 )
 _INSPECTION_COLUMNS = pa.schema(
     {"id": pa.string(), "note": pa.string(), "t_s": pa.float64(), "until_s": pa.float64()}
@@ -122,6 +123,7 @@ def crevasse_facts(crevasse: Crevasse, survey: Survey) -> dict[str, Any]:
         [[t_s, *(round(end, 3) for end in opening_m)] for t_s, opening_m in crevasse.history],
         crevasse.has_rate,
         float(round(crevasse.unmeasured_s)),
+        ", ".join(crevasse.includes),
     )
     return dict(zip(_CREVASSE_COLUMNS.names, values, strict=True))
 

@@ -91,6 +91,7 @@ def test_two_cracks_that_grow_together_become_one_crevasse_with_the_older_id():
     assert [crevasse.id for crevasse in inventory(10)] == ["crevasse 1", "crevasse 2"]
     (crevasse,) = inventory(30)
     assert crevasse.id == "crevasse 1" and crevasse.hazard.covers(shapely.LineString([(203, 0), (203, 1035)]))
+    assert crevasse.includes == ("crevasse 2",)
 
 
 @pytest.mark.parametrize(("jump_m", "m_per_day", "day"), [(3, 0, 13), (0, 1.5, 60)], ids=["yesterday", "out of range"])

@@ -64,6 +64,7 @@ class Crevasse(NamedTuple):
     history: list[tuple[float, Interval]]  # of `opening_m`
     has_rate: bool = True  # or else `m_per_day` is 0, give or take all that the speed bound allows
     unmeasured_s: float = 0.0  # in which its stakes were moved. Whatever it opened by then is missing from its value
+    includes: tuple[str, ...] = ()  # the ids of younger crevasses that have grown together with it
 
 
 class Stock(NamedTuple):
@@ -129,7 +130,7 @@ class Inventory:
 
         def listed(entry: Entry, measured: _Measures) -> Crevasse:
             shapes = {"line": entry.line(drawn), "hazard": entry.hazard(drawn), "links": across(entry)}
-            return Crevasse(entry.id, entry.first_seen_s, **shapes, **measured._asdict())
+            return Crevasse(entry.id, entry.first_seen_s, **shapes, **measured._asdict(), includes=entry.includes)
 
         return list(map(listed, entries, measures))
 
@@ -299,18 +300,19 @@ class Inventory:
             is_old = not self._links.take(sighting.links).has_news(last_s, t_s).any()
             if is_old and seen_s is None and same[0].last_seen_s < t_s:
                 continue  # it shows nothing new, and its places may be from another season
-            whole = joined(same, sighting, t_s, xy, self._links)
-            if seen_s is not None:
-                whole = whole._replace(first_seen_s=min(whole.first_seen_s, seen_s), last_seen_s=same[0].last_seen_s)
-            others = {entry.id for entry in same[1:]}
-            entries = [whole if entry.id == whole.id else entry for entry in entries if entry.id not in others]
+            now = {entry.id: entry for entry in joined(same, sighting, t_s, xy, self._links)}
+            for was in same:
+                if seen_s is not None and (own := now.get(was.id)):
+                    now[was.id] = own._replace(first_seen_s=min(own.first_seen_s, seen_s), last_seen_s=was.last_seen_s)
+            included = {entry.id for entry in same} - now.keys()
+            entries = [now.get(entry.id, entry) for entry in entries if entry.id not in included]
         dates_s = on_cores(lambda sighting: seen_s or self._first_seen_s(sighting, search), new, _DATING_S)
         entries = entries.copy()
         for first_s, each in sorted(
             zip(dates_s, new, strict=True), key=lambda seen: (seen[0], seen[1].line.centroid.x)
         ):
             name = self._provisional(each, last_s, {entry.provisional for entry in entries})
-            entries.append(Entry(None, name, first_s, t_s, [each], [each.jump] if each.jump else []))
+            entries.append(Entry({}, name, first_s, t_s, [each], [each.jump] if each.jump else []))
         return entries
 
     def _provisional(self, sighting: Sighting, since_s: float, taken: set[str]) -> str:
@@ -391,8 +393,8 @@ def _widest(totals_m: list[Interval]) -> int:
 def _numbered(stock: Stock) -> Stock:
     entries, numbered = [], stock.numbered
     for entry in stock.entries:
-        numbered += entry.number is None
-        entries.append(entry._replace(number=entry.number or numbered))
+        numbered += not entry.numbers
+        entries.append(entry._replace(numbers=entry.numbers or {numbered: entry.sightings[0].links}))
     return Stock(stock.searches, entries, numbered)
 
 

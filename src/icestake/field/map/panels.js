@@ -142,6 +142,7 @@ function describeCrevasse(survey, frame, key) {
     ...known.opened_by.map((name) => ["Open to routes", `by inspection ${name}`]),
     ["Length", `${whole(known.length_m)} m`],
     ["First seen", known.first_seen],
+    ...(known.includes ? [["Includes", known.includes]] : []),
   ];
   return { ...about, facts };
 }
