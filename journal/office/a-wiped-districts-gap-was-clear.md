@@ -37,7 +37,7 @@ The item was not timed or weighed: it is about nine bytes in a wiped stake's sta
 
 **Tests.** `tests/office/test_wipes.py`.
 
-## Still open: an early copy of the disk
+## An early copy of the disk
 
 An independent tester (a model) sent 24 of 48 stakes back to their disks of round 20, and opened a gap of 3 m among them while they were off. The office showed it as clear, and `route` crossed it.
 Those copies were taken just as the first readings were made. So the stakes had lost their past, but none had an empty disk. I asked what the disk held, when the question is which links began again.
@@ -48,5 +48,5 @@ The tester then showed it on handhelds too, with later copies: it is enough that
 | The word that a stake is new holds for only ten minutes. | 11 of the 24 then name a wipe. The other 13 presumably had a reading or two, and the route still crosses. |
 | That, and any restart is a possible wipe, which the links' first readings then settle. | No route. |
 
-The second is `benchmarks/tradeoffs/patches/any-restart-may-be-a-wipe.patch`. It came too late to be weighed, and was run only on that survey. As it stands, it would close a district at the office after every power cut, until its next records came.
-The stake should name a restart only while some of its neighbours' links have no reading from before it. That is not built.
+The second was run only on that survey, and would have closed a district at the office after every power cut, until its next records came.
+The stake should name a restart only while some of its neighbours' links have no reading from before it. [It now does](../handhelds/an-old-disk-is-a-long-outage.md).
