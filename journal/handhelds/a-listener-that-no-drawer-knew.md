@@ -21,6 +21,6 @@ The cells are of one run of that ground with four teams, in which every word was
 The second rule was my first guess. But a listener without a place sends only its hellos, in which it does not yet know that it is one.
 The last would blank every dense survey on such a radio for good.
 
-**Left.** A stake that missed both hellos still draws over it. Neighbours could report stakes that have no place, as they do silent ones that have. That is not built, and the rest is a known issue.
+**Left.** A stake that missed both hellos still draws over it. Neighbours could report stakes that have no place, as they do silent ones that have. [The roll](a-roll-of-neighbours.md) now does that.
 
 **Test.** `test_a_crowd_draws_no_ground_while_a_stake_that_said_only_hello_may_stand_on_it`.

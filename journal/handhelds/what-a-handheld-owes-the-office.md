@@ -11,10 +11,19 @@ The one way out is to close the ground in both. That is `needs_office`, and it l
 | option | what it would do |
 | --- | --- |
 | `provision` sets `needs_office` wherever there is a gateway | Clearance then needs an office in just the fleets that may lose one. Until its next file, the handheld still shows what was listed since the last. |
-| The gateway floods the office's bars | It would shorten that wait while the uplink works, but cannot end it. Not built. |
+| The gateway floods the office's bars | It would shorten that wait while the uplink works, but cannot end it. Not built, and the contract forbids it: a gateway reads receipts and signed settings, and nothing else comes down. |
 | Stakes doubt smaller changes | At 0.3 m they doubt a third of sound, rough ice by day 10, and still leave 1 of 320 single gaps of 0.5 m partly clear. That is `needs_office` by degrees. |
 
 I first listed this among the limits of any design. A second reader (a model) refused that, since closing the ground is a design, and needing no office is a decision. So it stays a known issue.
+
+**Looked at again,** after another reader asked for `needs_office` with the bars by radio. I built nothing, for these reasons.
+
+- Each half of that design breaks something that is fixed: the first the decision that clearance needs no office, and the second the contract's gateway.
+- Pooling links among the stakes, as the office does, is the one design that keeps both. It would narrow the band, but not end it. The office also lists crevasses from taped ranges and from the readings of wiped and dead stakes, and no living stake has those.
+- Doubting each link from 0.2 m would be under three errors of its change. The row for 0.3 m above already withholds a third to two thirds of sound, rough ice by day 10 from a team with no file.
+- The contract calls a handheld unsafe for unusable stakes and missed regions on its ground. It compares a handheld with the field tools only in the ahead share, which counts ground that is withheld. No promise says that it bars all that the office lists.
+
+So it is no limit of every design, and I do not claim that. It is what the decision costs, and only reversing the decision removes it.
 
 **What does hold.** A handheld shows no ground that the newest file which it has had bars, and one without a file keeps the radio's promise of 0.5 m.
 The first was not quite so: copying an older file, or the one from `provision`, over a newer one took its bars away without a word. The handheld now keeps them, across restarts too, and warns. That closes no ground which the newest file leaves open, unless the older one barred it.

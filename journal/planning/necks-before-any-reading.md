@@ -19,6 +19,6 @@ Readings alone were not tried: with none, they close nothing.
 
 **Cost.** None, in 15 maps of 300 stakes on batteries (`python -m benchmarks.gateways batteries-small --seed 41`). A neck is now closed from the first hour, and not from the third day.
 
-**Left.** Dead stakes and obstacles can leave a neck that the plan lacks. No stake can count a district's links, so a handheld has that one only from the office's file. A scenario's `[[handheld]]` has no file at all.
+**Left.** Dead stakes and obstacles can leave a neck that the plan lacks. No stake can count a district's links, so a handheld has that one only from the office's file. A scenario's `[[handheld]]` has no file at all. That was wrong of necks, which [stakes now find](../handhelds/necks-by-radio.md).
 
 **Tests.** `tests/office/test_necks.py`.
