@@ -24,11 +24,12 @@ A link whose first reading comes after a hole is in doubt, until its history com
 | Two outward links make a stake blind | A gap of 28 m leaves each stake one link across. Only two were blind, and the handheld showed up to 45 m of the gap. With one link, eight were, and it showed none. |
 | A hole ends after a day | A bank that has been moved by 33 m had no place, and so no bearings, when the run ended. A hole now waits until its new peers have been placed. |
 
-My first small tests passed without the fix: with all 32 stakes restored, the office had next to no ground for as long as they ran. The tests are therefore the tester's own three surveys, cut short.
+Two of my three first small tests showed no gap without the fix: with all 32 stakes restored, the office had next to no ground for as long as they ran. The tests are therefore the tester's own three surveys, cut short.
 
 ## Results
 
 The three finds, each on its own seed and on 7101 and 7102, were run before the last two rules. Neither handheld showed the gap after the stakes were back, nor did the office once it had heard from them or their leases had ended.
+On the final code they were run again on 7601, 7602 and 7603, one each, with the same result.
 Nor did any map with the banks' first meeting after the copies, on a random layout, in a crowd, on two surveys on batteries whose frames collide, and with gaps of 18, 24, 28 and 33 m. Those are one run each.
 
 **A power cut** of all stakes for 30 rounds, from round 90, with their disks kept. Each cell is the clear hectares 20, 60 and 150 rounds after it, on seed 1.
