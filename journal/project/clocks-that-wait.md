@@ -31,7 +31,7 @@ A stake at 60 times real speed takes a stall of two seconds for two rounds of si
 | a lower speed-up | the tests take two or three minutes already, and a longer stall still fails them |
 | judge only safety, and wait for progress | a closed map is safe, so "clear before the gap" could not be asked |
 | a clock that jumps once every process is idle | it must know of each datagram and line in flight |
-| **a clock that keeps the wall's pace, but waits for the slowest** | chosen: `tests/engines/device/shared_clock.py` |
+| **a clock that keeps the wall's pace, but waits for the slowest** | chosen, and later replaced by [one on which they run in turns](devices-that-run-in-turns.md) |
 
 Each process notes in a shared file when it last looked at the clock, and the clock never passes the oldest note by more than 0.1 s. The commands are the real ones, with `time` and `select` replaced.
 Loading now takes none of the survey's time, so the dozen's first hour begins at 900 s, where loading used to put it.
