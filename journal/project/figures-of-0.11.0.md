@@ -27,7 +27,7 @@ The full run ended this time. It does not collapse as 0.10.0 did, which passed i
 | usable | 71% | 93% | 96% | 96% | 89% | 80% | 64% | 73% | 83% | 82% |
 
 The storm silences a fifth of the stakes from round 120 to 360. In round 359 over a third are closed, so it closes much more than its own district. The usable share then stops rising at 82%.
-At the end, 14,610 stakes stand named by `spares`, and 1,373 by `cut`. My guess is that the copies of the 1,000 dead stakes' logs, which are flooded over the whole survey, fill every store and take the air. **That is not checked.** A flood whose cost grows with the number of the dead cannot show among 300 stakes, where the pacing was tuned. Run `--dead 0` beside it first.
+At the end, 14,610 stakes stand named by `spares`, and 1,373 by `cut`. My guess is that the copies of the 1,000 dead stakes' logs, which are flooded over the whole survey, fill every store and take the air. [That guess was mostly wrong.](../radio/adrift-round-each-gateway.md) A flood whose cost grows with the number of the dead cannot show among 300 stakes, where the pacing was tuned. Run `--dead 0` beside it first.
 
 The gain for teams among 300 stakes did not carry over: their ten trips were shown 30, 58, 34, 20, 26, 48, 43, 8, 26 and 26% of their way. Those are shares of all the way, and not of what the central map shows, of which they saw 47%. Only a sixth of the sweeps' bits reached the office.
 The median stake spent 35 of its 80 mW on readiness to answer, most of which should be its first 75 rounds.
