@@ -54,6 +54,7 @@ These are strips of 1,600 by 315 m with about 250 stakes, that radio, batteries 
 | **with both** | 0.69 | 0.88 | 0.79 |
 
 The loss is 0.04 to 0.08, with a standard error of 0.02. The necks cannot gain ground, so the third row's gain is chance. The open share went from 0.779 to 0.776.
+With a net of 70 stakes beside the route, the ahead share fell further: from 0.68 to 0.58, on three seeds.
 
 Rolls are 4 to 6% of the words' bytes. On two seeds I sent them and let nobody read them: 0.93 became 0.86, and 0.80 when they were read. So the bytes are about half of the cost, and the first team pays most, since its survey is still busy.
 Rolls could ride in the frames that tell a stake's place off duty, and be kept until they change. That should win the bytes back, and is not built.
