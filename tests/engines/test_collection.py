@@ -14,7 +14,7 @@ from icestake.errors import LaterError
 from icestake.storage.collected import read_collected
 from icestake.world.scenario import load_scenario
 from tests.engines.host import double
-from tests.engines.host.support import Launched, acks, answer, eventually, fleet, held, line
+from tests.engines.host.support import Launched, acks, answer, eventually, fleet, held, line, ranging_ends
 from tests.world.support import fault, write
 
 SPEEDUP = 600
@@ -142,7 +142,7 @@ def test_a_full_stake_says_collect_first_and_takes_more_afterwards(tmp_path):
         arguments = "submit", str(run), "s0", "s1", "40", "--reading", f"{number:0120d}", "--timeout", "60"
         return CliRunner().invoke(main, arguments)
 
-    scenario, run = write(tmp_path, line(2), duration_s=10 * FOREVER_S), tmp_path / "run"
+    scenario, run = write(tmp_path, line(2), duration_s=10 * FOREVER_S, fault=[ranging_ends(3600)]), tmp_path / "run"
     with Launched(tmp_path / "output.txt", "run", scenario, "--out", run, "--speedup", 4 * SPEEDUP):
         answer(run, "s0", after_s=3600)
         taken, refusal = next((n, result) for n in range(500) if (result := submit(n)).exit_code)

@@ -36,6 +36,7 @@ from tests.engines.host.support import (
     frozen,
     held,
     line,
+    ranging_ends,
     timeout_once_told,
     total,
 )
@@ -203,7 +204,7 @@ def test_a_real_stake_takes_less_than_a_machine_must_have_for_it(own_bytes):
 
 @pytest.fixture
 def live(tmp_path):
-    faults = [fault("crash", 0, FOREVER_S, 8), fault("pause", 30, FOREVER_S, 9)]
+    faults = [fault("crash", 0, FOREVER_S, 8), fault("pause", 30, FOREVER_S, 9), ranging_ends(4 * 3600)]
     with launch(tmp_path, line(10), "--speedup", 1200, duration_s=FOREVER_S, fault=faults) as run:
         answer(tmp_path / "run", "s0", after_s=120)
         yield SimpleNamespace(run=tmp_path / "run", launched=run)
@@ -353,7 +354,7 @@ def test_a_synced_reading_outlives_a_power_cut_that_spoils_32_kib(tmp_path):
             at = Path(f"{path}-wal").read_bytes().find(key)
             return at // BLOCK_BYTES > end // BLOCK_BYTES - 8 and key not in path.read_bytes() and cut
 
-    with launch(tmp_path, line(2), "--speedup", 600, duration_s=FOREVER_S) as launched:
+    with launch(tmp_path, line(2), "--speedup", 600, duration_s=FOREVER_S, fault=[ranging_ends(3600)]) as launched:
         answer(run, "s0")
         for _ in range(7):
             submit()
@@ -369,7 +370,7 @@ def test_a_synced_reading_outlives_a_power_cut_that_spoils_32_kib(tmp_path):
 
 @pytest.mark.parametrize("is_killed", [False, True])
 def test_a_run_resumes_where_it_stopped_with_its_readings_and_keys(tmp_path, is_killed):
-    run, keys = tmp_path / "run", {"duration_s": FOREVER_S}
+    run, keys = tmp_path / "run", {"duration_s": FOREVER_S, "fault": [ranging_ends(4 * 3600)]}
     with launch(tmp_path, line(3), "--speedup", 1200, "--resume", **keys) as first:
         answer(run, "s0", 1200)
         client.submit(run, "s0", "s1", 40.0, "before", PATIENCE_S)

@@ -4,7 +4,7 @@ x is its process id, y the number of frames in this wake, vx the age of the olde
 In the second wake of each life it raises an alarm about itself. On a battery, it wakes 45 s into each round
 of its timer, and answers ranging for the 10 s around that. One named "echo" relays every frame as one byte,
 and a "dormouse" sleeps for 50 rounds.
-It ranges only early in each life. So it never fills itself up, however long a test takes by the wall clock.
+Once it is half full it ranges seldom, as a real stake stores less, so that a slow test does not find it full.
 """
 
 import os
@@ -27,8 +27,6 @@ from icestake.stake.ports import (
     address,
 )
 from icestake.stake.radio.budget import Budget
-
-RANGING_WAKES = 240  # whose readings take about a sixth of its room
 
 
 def warm_up():
@@ -64,8 +62,8 @@ class Stake:
             if sender not in self._peers:
                 self._peers.append(sender)
         self._synced = self._ledger.sync(now_s)
-        is_due = self._peers and self._wakes % 4 == 0 and self._wakes <= RANGING_WAKES
-        is_due = is_due and self._budget.refill(now_s) >= 100
+        every = 4 if self._ledger.load.fill < 0.5 else 4 * 17  # a prime, so that each peer still has its turn
+        is_due = self._peers and self._wakes % every == 0 and self._budget.refill(now_s) >= 100
         self._asked = [self._peers[self._wakes // 4 % len(self._peers)]] if is_due else []
         self._budget.spend(len(self._asked) * self._config.sheet.ranging.exchange_bytes)
         return self._asked

@@ -42,6 +42,11 @@ def line(count):
     return [{"x": 40.0 * n, "gps": int(n == 0)} for n in range(count)]
 
 
+def ranging_ends(at_s):
+    """A fault after which only clients fill the stakes, for a run so fast that a test may take days of the survey."""
+    return {"kind": "ranging_outage", "start_s": at_s, "select": {"all": True}}
+
+
 class Launched:
     """A command, and all the processes that come from it, which share its session."""
 
