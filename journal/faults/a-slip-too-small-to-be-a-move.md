@@ -62,7 +62,7 @@ Two more rules came from cases that these missed.
 - **A slip along the rim** breaks only one link of each stake, so five receivers of three surveys were still named. One link now counts beside two receivers, and none of four surveys names any.
 
 **Two false slips.** One fix that was 12 m off, averaged with two sound ones, passed for a step of 4 m. Four such receivers closed a survey for 50 rounds. The fixes on each side of a step must now agree.
-Radios that all come right at once step every link, and that still passes for a slip. Regions are then too wide for two hours.
+Radios that all go wrong at once step every link, and that passed for a slip too. [It no longer does](how-long-to-hold-a-slip.md).
 
 ### On fresh seeds
 

@@ -79,3 +79,4 @@ After answers came to quote their offers, seed 4 of `on_fast_and_thin_ground` ha
 Of six draws, three now miss and two break `honest`. Just before that change one of six missed, and broke `honest` too. 3fbb0840 missed none of four.
 
 A threshold of 3 m on thin ground mends the test's own draw, but not the other two. Nor does making every thin stake wait, so those have another cause, which I did not trace. I left the threshold alone, and the test is an expected failure.
+[It was traced later](a-test-must-have-had-power.md), and both tests were replaced.
