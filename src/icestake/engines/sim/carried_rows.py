@@ -30,6 +30,7 @@ class CarriedRows:
         has_room = (PULSE_ROUNDS + 1) * self._round_s <= LONGEST_SLEEP_S
         self._from_s = WHOLE_ROUNDS * self._round_s if has_room else math.inf
         self._last: dict[int, tuple[Row, bool, float]] = {}  # by stake: its newest, if it was left out, and next_s
+        self._written: dict[int, Row] = {}  # by stake: the newest that a reader has
         self._longest_s: dict[int, float] = {}  # by stake: of its real sleeps
 
     def rows(self, stake: int, new: Row, stop_s: float, is_needed: bool) -> list[Row]:
@@ -48,16 +49,22 @@ class CarriedRows:
         last, was_left_out, due_s = self._last.get(stake, (new, False, -math.inf))
         is_fresh = estimate.age_s == 0 and estimate.epoch >= last.estimate.epoch
         is_carried = t_s <= due_s and not is_fresh and self._is_carried(last.estimate, t_s - last.t_s, estimate)
-        if is_carried and woken_s <= due_s and not (is_needed or is_longest):
+        if is_carried and woken_s <= due_s and not (is_needed or is_longest or self._has_outgrown(stake, new)):
             self._last[stake] = new, True, due_s
             return []
         if (due_s := self._pulse.due_s(t_s, estimate.age_s)) > stop_s:
             due_s = min(stop_s, t_s + self._longest_s[stake])
         may_wait = estimate.growth_m_per_s >= LEAST_GROWTH * self._bound_m_per_s and not is_longest
         is_put_off = may_wait and due_s > woken_s
-        self._last[stake] = new, False, due_s if is_put_off else -math.inf
+        self._last[stake], self._written[stake] = (new, False, due_s if is_put_off else -math.inf), new
         earlier = [last] if was_left_out and not (is_fresh or is_carried) else []
         return [*earlier, Row(t_s, estimate, due_s) if is_put_off else new]
+
+    def _has_outgrown(self, stake: int, new: Row) -> bool:
+        """Whether the margins of the wakes that were left out have added up to more than one."""
+        t_s, written, _ = self._written[stake]
+        lobes = zip(new.estimate.region, written.carried(new.t_s - t_s, self._bound_m_per_s).region, strict=True)
+        return any(max(lobe.a - old.a, lobe.b - old.b) > _MARGIN_M for lobe, old in lobes)
 
     def _is_carried(self, last: Estimate, dt_s: float, new: Estimate) -> bool:
         """Whatever `check` could object to is not."""
