@@ -6,6 +6,7 @@ Entry: new
 
 **The alarms.** My first guess was that most were false. But 980 of the named stakes were dead, and had 9,454 of the alarms. A death is called `lost` alone only if no other stake within three hops went with it, and at 5% nearly all have company.
 The other 430 alarms were about 392 living stakes. Two thirds of those were under 30 rounds old, so they come and go. That run's air was overloaded, and I did not trace them further.
+Calm runs of the full `frostmark` end with such alarms about 154 to 170 stakes. Two runs of its 600-stake version, with storms of 40 and 240 rounds, ended with none, so those are still not traced.
 
 **Cause.** Each cut link bars 48 m round its middle, so a dead stake's ten links closed three times as much as its own disc. [Links round it that have held](a-small-disc-for-a-dead-stake.md) lift that, but only once they have been read twice.
 A steady link is read about daily. Six hours after the deaths, 43% of the living links had no newer reading, and only 44 of the dead were wholly enclosed.

@@ -45,6 +45,9 @@ In three more such runs, on seeds 7401 to 7403, no stake was blind. One, two and
 ## What is left
 
 - **A hole of ten minutes or less is ignored.** Otherwise a reboot of a whole district while its links are first being read would close it until an inspection. So a copy that is under ten minutes old when it boots can hide a gap, if that opens across links which are younger still.
+  I called that a limit. A second reader (a model) forced it with holes of 521 to 562 s, and closing the ground would avoid it, so it is [a known issue](../../docs/known-issues.md#copies-of-disks-that-are-under-ten-minutes-old).
+  `benchmarks/tradeoffs/patches/every-hole-counts.patch` mends that run. But after a reboot of all 40 stakes in round 1, the handheld then has 0.3 ha for 5.5 and the office 5.3 for 7.6, in round 152. With 50 at random and round 2, they have 2.9 for 2.7 and 4.3 for 5.2. It was not run against the tests.
+  It may be enough to count a brief hole only by its outward links, and only on a stake that had been usable before it. That is not built.
 - A longer outage of a district at such a time does close it, since nothing can tell it from old disks. So does one within a day before two halves first meet, if both were off.
 - A gap that no frame or range has crossed since the copies were taken has no link in doubt. It is like one that opened before a link's first range.
 - I did not run the scoreboard. A survey without an outage of over ten minutes sends the same frames, unless a stake takes its neighbours' time.
