@@ -3,6 +3,7 @@
 from icestake.stake.ports import address
 from icestake.stake.radio import wire
 from icestake.stake.radio.neighbours import MODES, RANGE
+from tests.rates import must
 from tests.stake.net import CORNERS, ROUND_S, Net, grid, opened, reach_m, rewritten
 from tests.stake.surveys.test_sparse_surveys import MIDDLE, show_images
 
@@ -57,10 +58,12 @@ def test_an_image_that_moves_a_stake_far_does_not_make_it_usable_until_its_peers
         return b"" if kind == wire.BELIEF else body
 
     net.tamper = lambda name, frames: rewritten(frames, unplaced) if name == MIDDLE else frames
-    assert net.run(12).is_open(MIDDLE)
+    was_open = net.run(12).is_open(MIDDLE)
+    must(net.covered(MIDDLE), "it is covered until the image comes")
     show_images(net, [50.0], sigma_m=0.8)
-    assert not net.run(20).covered(MIDDLE)
-    assert reach_m(net.estimate(MIDDLE)) > 5.0
+    must(not net.run(20).covered(MIDDLE), "the image moves it")
+    must(reach_m(net.estimate(MIDDLE)) > 5.0, "it is not usable there")
+    assert was_open
 
 
 def test_a_step_cannot_carry_a_region_off_with_a_radio_that_reads_short():
