@@ -56,3 +56,6 @@ With twice, three seeds of `test_only_losing_both_disks_within_50_rounds_loses_a
 | **passed on, and said once** | 29 | 1 |
 
 **Test.** `test_the_frames_that_acknowledge_a_thin_ends_reading_also_have_it_passed_on`.
+
+**One mix of random faults now misses `recovery`.** `test_random_faults_of_instruments_too_break_no_promise[1]` misses in three draws of four, with a median error of 0.86 to 0.87 m against limits of 0.73 to 0.78. It misses in none of four on 0.10.0.
+Two of those three draws passed on the stake as it was just before this change. Two districts go back to old disks in that mix. How the change costs accuracy is not traced, and `known_misses` only records the loss.
