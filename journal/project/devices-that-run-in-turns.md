@@ -27,6 +27,7 @@ If none is, it jumps to the first deadline. Processes may load at once, since no
 | the air's ports | still drawn afresh, or two tests at once would want the same. No outcome depends on them |
 
 **Result.** The seven ran plainly, and then with another hash seed and 87 random pauses of 1 to 8 s, of the test or of its children. Every report, log and map was the same, byte for byte.
+That held again after the last changes to the stake, with 29 pauses of 1 to 20 s.
 The first seed was the only one tried for the suite. Three more draws of each test passed too, so 28 of 28 did. A change to a stake draws them again, like any seeded test.
 The dozen takes 25 s with free cores, where it took 110 s. The two longest take 160 s on three shared cores, much as before.
 
@@ -46,12 +47,15 @@ No race was found below. "Pauses" stop the test's own process, one child or all 
 | the sim's workers, stops and resumptions; a lone stake's mishaps; the office's readers | 94 runs, with about 470 pauses of up to 6 s | passed |
 | a pool whose workers are killed, and eight threads that record hazards | 150 times each | passed |
 | a stall that turns a tap into a long press | 1.5 s between touch and release | the click still comes |
-| a browser that stalls | 39 tests, with its processes stopped for up to 2 s at half of all inputs | passed |
+| a browser that stalls | 119 runs, with its processes stopped for up to 2 s at half of all inputs | passed |
 | a test that leans on, or spoils, a shared fixture | 2,307 cheap tests in reverse order | passed |
 | surveys that start on a date which is still to come | 245 tests, with the date put 800 days ahead by libfaketime | passed, but for one whose `sleep` that library broke |
 | the check's memory | 14 runs with pauses | 152,000 to 197,000 bytes, of the 250,000 allowed |
 
-Reading found two more. A pause of 10 s in a test of the office's readers passed for a stalled import, and a name server hung for only 20 s. Both limits are now far longer.
+One more series of browser tests lost two browsers in the same second. The shell that had started it ended just then, and every process that was stopped got SIGHUP, as a stopped `sleep` then did too.
+Keep the shell alive while you pause processes. It showed that a browser whose page has died holds its test until the guard against a hang.
+
+Reading found two more suspects. A pause of 10 s in a test of the office's readers passed for a stalled import, and a name server hung for only 20 s. Both limits are now far longer.
 `.ci/run` fixes `PYTHONHASHSEED`.
 
 **What is left.** Guards against a hang, of 60 s or more, still run on the wall clock. A killed sim's workers get 30 s to write their disks.
