@@ -23,7 +23,8 @@ I listed who had ever held each of those twelve readings. Each was on four to se
 A thin end puts that byte ahead of its offers, quotes and echoes. A stake that keeps such a reading says it once, as a spare, unless it hears another do so first.
 So the frames that acknowledge a reading also ask for all its copies. The end has nothing left to do, to wait for, or to forget.
 
-No design makes this loss impossible, since some wipe beats any number of copies. What is gone is the time in which a reading had fewer copies than it was meant to get, but for the round or two that a hop takes.
+No design makes this loss impossible, since some wipe beats any number of copies. What is gone is the wait before they are asked for.
+The copies themselves are not sure, since nobody answers a quote or a spare. An independent tester (a model) wiped four stakes at the end of a strip two stakes wide, at 1,800 bytes an hour. That took 4 of 128 readings, up to 42 rounds old, both before and after this change.
 
 ## Figures
 
@@ -58,4 +59,17 @@ With twice, three seeds of `test_only_losing_both_disks_within_50_rounds_loses_a
 **Test.** `test_the_frames_that_acknowledge_a_thin_ends_reading_also_have_it_passed_on`.
 
 **One mix of random faults now misses `recovery`.** `test_random_faults_of_instruments_too_break_no_promise[1]` misses in three draws of four, with a median error of 0.86 to 0.87 m against limits of 0.73 to 0.78. It misses in none of four on 0.10.0.
-Two of those three draws passed on the stake as it was just before this change. Two districts go back to old disks in that mix. How the change costs accuracy is not traced, and `known_misses` only records the loss.
+Two of those three draws passed on the stake as it was just before this change. Two districts go back to old disks in that mix. `known_misses` records that.
+
+## Four tests that missed `recovery`
+
+I compared each with the stake as it was just before this change, and with the passing on switched off. They have no one cause.
+
+| test | 0.10.0 misses | just before | now | what I found |
+| --- | --- | --- | --- | --- |
+| `instruments_too[100003]` | 4 of 4 | 0 of 3 | 2 of 4 | **A real cost.** All stakes restart four times, and each then asks to be passed on until it has heard six others. That is 9 kB in 40 rounds. The map is back in rounds 115 and 112, and in 110 and 107 without the passing on, though one draw misses even then. |
+| `instruments_too[1]` | 0 of 4 | 1 of 7 | 3 of 7 | Probably luck. After its last faults the error climbs from about 0.62 to 0.77 m before the change too, and to 0.84 without the passing on. On draws 4 to 6 it ends at 0.77 m before, and 0.74 m now. |
+| `instruments_too[100002]` | 1 of 4 | 0 of 3 | 3 of 4 | Not traced. Draw 0 misses by 2 cm. |
+| `wiped_crowd[414]` | 5 of 8 | not run | 6 of 8 | Luck. In draw 0 no byte is passed on. |
+
+The first is the price of not waiting after a restart. A stake that kept its disk could count its logs' peers as neighbours, which would spare most of it. That is not built.
