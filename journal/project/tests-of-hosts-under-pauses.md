@@ -49,7 +49,7 @@ A scratch plugin disturbed the 133 tests that launch hosts, in shuffled order, m
 | real stakes, undisturbed: the other end's key, the one-off log, the handheld's whole file | 6, 9, 17 | 0 |
 | tests of a host's parts, whose `time.monotonic` leaps by 0.3 to 18 s | about 1,200 | 4. Three tests lost their deadlines |
 
-A clock that ran 30 times slower only made tests of real sockets too slow to finish.
+A run with a clock 30 times slower, for a very fast machine, had not ended after 150 s. It was not traced, and shows nothing.
 
 ## What is left
 
