@@ -39,10 +39,12 @@ These twenty shaped today's design. Read them in this order.
 - [Limits that a second reader agreed to, and two more arguments](project/agreed-limits-and-two-more.md)
 - [Open bugs, and their tests](project/open-bugs-and-their-tests.md)
 - [Packages by role, in the field's terms](project/regrouping.md)
+- [Real devices that run in turns](project/devices-that-run-in-turns.md)
 - [Realistic defaults](project/realistic-defaults.md)
 - [Regions that nothing can check](project/regions-that-nothing-can-check.md)
 - [Role packages, and a cache keyed on the whole package](project/role-packages-and-the-kernel-cache.md)
 - [SciPy 1.15.0's median filter spoiled the heap](project/scipys-filter-spoiled-the-heap.md)
+- [Tests of hosts, under pauses](project/tests-of-hosts-under-pauses.md)
 - [Tests that a busy machine cannot fail](project/steady-tests.md)
 - [Tests that passed at 0.7.0, and now fail](project/what-wider-regions-broke.md)
 - [Tests that the wider regions and their redraws broke](project/what-a-strips-bend-redrew.md)
@@ -108,6 +110,7 @@ These twenty shaped today's design. Read them in this order.
 - [The bias term shrinks as fixes are averaged](localization/a-bias-that-shrinks.md)
 - [The defence against loops, off and on](localization/defence-against-loops.md)
 - [The defence against mirrors, off and on](localization/defence-against-mirrors.md)
+- [The tail of the regions, and a storm's scar](localization/the-tail-of-the-regions.md)
 - [Thin ground has several causes](localization/thin-ground-has-several-causes.md)
 - [Thin ground is closed by its error](localization/thin-ground-is-closed-by-its-error.md)
 - [Two baselines on a scarce radio](localization/two-baselines-on-a-scarce-radio.md)
@@ -142,6 +145,7 @@ These twenty shaped today's design. Read them in this order.
 - [A restart acquitted a receiver](receivers/a-restart-acquitted-a-receiver.md)
 - [A restarted stake cleared the alarm about a receiver that was still 300 m off](receivers/a-suspect-receiver-was-cleared.md)
 - [A small survey that turns round its last receiver](receivers/turning-round-one-receiver.md)
+- [A test passes receivers only if it could have failed them](receivers/a-test-must-have-had-power.md)
 - [A vague partner](receivers/a-vague-partner.md)
 - [A wrong receiver among three or four](receivers/protection-levels.md)
 - [All receivers locked out](receivers/all-receivers-locked-out.md)
@@ -186,6 +190,7 @@ These twenty shaped today's design. Read them in this order.
 - [A lag is no chance error](faults/a-lag-is-no-chance-error.md)
 - [A last row on ice that is too fast](faults/a-last-row-on-fast-ice.md)
 - [A lean in a silence](faults/a-lean-in-a-silence.md)
+- [A lone move passed for a group's](faults/a-lone-move-passed-for-a-group.md)
 - [A move between two askings of a log](faults/a-move-between-a-logs-askings.md)
 - [A moved group's old baselines](faults/a-moved-groups-old-baselines.md)
 - [A narrow gap restarted its banks](faults/a-narrow-gap-restarted-its-banks.md)
@@ -220,6 +225,7 @@ These twenty shaped today's design. Read them in this order.
 - [Groups that are moved outwards](faults/groups-that-are-moved-outwards.md)
 - [Growth before the ice's speed is known](faults/growth-before-the-speed-is-known.md)
 - [Heavy loss closed districts because their news was scarce](faults/news-was-too-scarce-under-heavy-loss.md)
+- [How long to hold a slip, and what is none](faults/how-long-to-hold-a-slip.md)
 - [Ice that outruns its speed bound](faults/ice-that-outruns-its-bound.md)
 - [Ice that sinks where it lies](faults/ice-that-sinks.md)
 - [It takes a quorum of anchors to show an outage](faults/a-quorum-of-anchors.md)
@@ -275,6 +281,7 @@ These twenty shaped today's design. Read them in this order.
 - [Quiet neighbours waited for each other](radio/quiet-neighbours.md)
 - [Real stakes take no head start](radio/real-stakes-take-no-head-start.md)
 - [Sifting a crowd delayed a new peer](radio/sifting-delayed-a-peer.md)
+- [Stakes round each gateway took themselves to be adrift](radio/adrift-round-each-gateway.md)
 - [Stakes that expect collisions](radio/stakes-that-expect-collisions.md)
 - [Steps are what the first hour lacks](radio/steps-are-what-the-first-hour-lacks.md)
 - [Taking turns](radio/taking-turns.md)
@@ -327,6 +334,7 @@ These twenty shaped today's design. Read them in this order.
 - [A dense crowd on a slow channel lost readings to old disks and a wipe](readings/old-disks-on-a-slow-channel.md)
 - [A disk's slots had no checksum](readings/slots-had-no-checksum.md)
 - [A field log's row had a reading that only bystanders knew](readings/a-row-that-only-bystanders-knew.md)
+- [A field log's row has one name](readings/a-row-has-one-name.md)
 - [A fleet was provisioned though it could take no readings](readings/rounds-too-short-for-readings.md)
 - [A hub could not refuse](readings/hubs-could-not-refuse.md)
 - [A keeper vouched for a failed sync, and an unreadable sector was never set aside](readings/failed-syncs-and-unreadable-sectors.md)
@@ -338,6 +346,7 @@ These twenty shaped today's design. Read them in this order.
 - [A reading started with two copies, and got more only after a timer](readings/overheard-copies.md)
 - [A reading was used before its answer](readings/using-a-reading-before-its-answer.md)
 - [A refill was forgotten, and a full disk could not be read](readings/a-refill-was-forgotten.md)
+- [A refusal outlived its collection](readings/a-refusal-outlived-its-collection.md)
 - [A row of a field log was stored twice](readings/a-row-stored-twice.md)
 - [A stake booted on a damaged log, and wrote over sound commits](readings/a-boot-on-a-damaged-log.md)
 - [A submission had one copy for 22 hours](readings/a-submission-had-one-copy-for-a-day.md)
@@ -373,6 +382,7 @@ These twenty shaped today's design. Read them in this order.
 - [SQLite, not locked, rather than a plain log](readings/sqlite-or-a-log.md)
 - [Submissions took all the air](readings/submissions-took-all-the-air.md)
 - [The answer quotes the offer, and a reading is acknowledged as that goes out](readings/the-answer-quotes-the-offer.md)
+- [The offer asks to be passed on](readings/the-offer-asks-to-be-passed-on.md)
 - [The receiver acknowledges](readings/who-acknowledges.md)
 - [Timed-out submissions filled a stake](readings/timed-out-submissions.md)
 
@@ -565,6 +575,7 @@ These twenty shaped today's design. Read them in this order.
 - [A test before 0.11.0](checking/a-test-before-0.11.0.md)
 - [A test of bookings and the office's sweep](checking/a-test-of-bookings-and-the-offices-sweep.md)
 - [A test of memory depended on the tests before it](checking/a-memory-test-that-depended-on-its-order.md)
+- [A third reading before 0.11.0](checking/a-third-reading-before-0.11.0.md)
 - [A torn copy is known by what its estimates came after](checking/estimates-count-what-they-follow.md)
 - [Auditing cuts and handhelds](checking/auditing-cuts-and-handhelds.md)
 - [Auditing moves, collections and normal points](checking/auditing-the-season.md)
@@ -575,6 +586,7 @@ These twenty shaped today's design. Read them in this order.
 - [The central bound: exact marginals, shared errors and proven mirrors](checking/central-bound.md)
 - [The ideal observer did not start](checking/the-ideal-observer-did-not-start.md)
 - [The promises of 0.9.0, against clients' histories](checking/the-promises-of-0.9.0.md)
+- [The scripts of the finds against 0.10.0, replayed](checking/this-rounds-finds-replayed.md)
 - [Three maps against the true gaps](checking/three-maps-against-true-gaps.md)
 - [Two runs of one scenario were taken for one](checking/two-runs-taken-for-one.md)
 - [Upgrading a fleet of 0.9.0](checking/upgrading-a-fleet-of-0.9.0.md)
@@ -585,6 +597,7 @@ These twenty shaped today's design. Read them in this order.
 
 - [`opening` beside replanted stakes never cleared](crevasses/gaps-beside-replanted-stakes.md)
 - [A bar trusted stakes that a crew may have moved](crevasses/a-bar-trusted-its-stakes.md)
+- [A bar was taken for a crevasse, and an id passed to its neighbour](crevasses/a-bar-was-taken-for-a-crevasse.md)
 - [A briefing denied a gap that stakes had reported](crevasses/a-briefing-denied-a-gap.md)
 - [A brink was a measured crevasse](crevasses/a-brink-was-a-measured-crevasse.md)
 - [A crevasse followed its stakes, and not the ice](crevasses/replanting-carried-a-crevasse-away.md)
@@ -656,6 +669,7 @@ These twenty shaped today's design. Read them in this order.
 - [Sudden gaps side by side hid each other](crevasses/gaps-side-by-side-hid-each-other.md)
 - [Taping a crevasse erased it](crevasses/taping-erased-a-crevasse.md)
 - [Telling a crevasse from rough flow](crevasses/shear-or-opening.md)
+- [The dead closed a third of the map](crevasses/the-dead-closed-a-third.md)
 - [The inventory depended on what else was asked](crevasses/the-inventory-depended-on-the-question.md)
 - [Three ways in which a crevasse's ground was still clear](crevasses/three-ways-off-a-bar.md)
 - [Twelve results a day were too few for a short, slow crevasse](crevasses/a-range-an-hour.md)
@@ -748,11 +762,14 @@ These twenty shaped today's design. Read them in this order.
 - [A real handheld's file did not grow old](handhelds/a-saved-map-did-not-grow-old.md)
 - [A receiver's growing backlog passed for current](handhelds/a-growing-backlog-of-fixes.md)
 - [A restart erased a known crevasse from every handheld](handhelds/crevasses-across-restarts.md)
+- [A roll of neighbours](handhelds/a-roll-of-neighbours.md)
 - [A standing warning about a route hid a new cut](handhelds/a-standing-warning-hid-a-new-cut.md)
 - [A suspicion that came too early is forgotten](handhelds/a-suspicion-that-came-too-early.md)
 - [A way stayed open round the end of a tear](handhelds/a-neck-beside-a-tear.md)
 - [A wipe hid a gap after a day](handhelds/a-wipe-hid-a-gap-after-a-day.md)
 - [An emulated handheld took late frames for fresh](handhelds/late-frames-passed-for-fresh.md)
+- [An old disk is a long outage](handhelds/an-old-disk-is-a-long-outage.md)
+- [An unsafe handheld stood among regions that missed](handhelds/a-handheld-among-regions-that-missed.md)
 - [An unusable stake stood on clear ground for an hour, with no fault](handhelds/a-stake-that-never-gave-a-word.md)
 - [Bookings and sweeps](handhelds/bookings-and-sweeps.md)
 - [Clear ground is a lease](handhelds/clear-ground-is-a-lease.md)
@@ -770,6 +787,7 @@ These twenty shaped today's design. Read them in this order.
 - [Sixteen more surveys with gaps](handhelds/sixteen-more-surveys-with-gaps.md)
 - [Slow gaps of 2 m were clear by radio alone](handhelds/slow-gaps-were-clear-by-radio.md)
 - [Stakes cannot doze under a standing handheld](handhelds/no-dozing-under-a-handheld.md)
+- [Stakes close a neck by their range lists](handhelds/necks-by-radio.md)
 - [Stakes that no word knew of stood on clear ground](handhelds/stakes-that-no-word-knew-of.md)
 - [Teams that drive, and the ahead share](handhelds/teams-that-drive.md)
 - [The office's file reopens rough ice, so stakes can doubt more of it](handhelds/the-office-reopens-rough-ice.md)
