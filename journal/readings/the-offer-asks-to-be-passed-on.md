@@ -25,6 +25,7 @@ So the frames that acknowledge a reading also ask for all its copies. The end ha
 
 No design makes this loss impossible, since some wipe beats any number of copies. What is gone is the wait before they are asked for.
 The copies themselves are not sure, since nobody answers a quote or a spare. An independent tester (a model) wiped four stakes at the end of a strip two stakes wide, at 1,800 bytes an hour. That took 4 of 128 readings, up to 42 rounds old, both before and after this change.
+So the second reader keeps this row, narrower: the end could ask until it hears its reading passed on. That is not built.
 
 ## Figures
 
