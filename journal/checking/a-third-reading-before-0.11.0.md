@@ -1,7 +1,7 @@
 # A third reading before 0.11.0
 
 An independent reader (a model), who wrote none of these changes, judged the ten entries that [the last reading](a-second-reading-before-0.11.0.md) and a full run left behind the gate.
-It also read every changed and removed line of the tests, rates and checkers from 47a19408 to 107d7806. Four entries leave and six stay, four of them narrower. So **the gate stays shut.**
+It also read every changed and removed line of the tests, rates and checkers from 47a19408 to 74284476. Four entries leave and six stay, four of them narrower. So **the gate stays shut.**
 The changes to tests hide no unsafe map or lost reading that I could find. I rejected two, and both were mended. Six new rates record regressions.
 
 ## Rows that leave the gate
@@ -23,10 +23,10 @@ Three stakes without a place, side by side, were likewise safe on both sources. 
 **I first let two more leave, and was wrong.** An independent tester (a model) then broke both, and I repeated its runs.
 
 - **D7 and K108.** The wait is gone, and its test fails on the old source. `overhearing wipe-scarce` lost nothing on its old seed 3, or on 9321 to 9323, so I agreed that the rest was a limit. But the old source lost nothing on the two of those that I ran, and I had tried only the author's ground.
-  A reading is passed on once, and nobody answers. On a strip two stakes wide, a wipe of four took 4 readings of 128, up to 42 rounds old. `durable` exempts them, but asking again would have saved at least one.
+  A reading is passed on once, and nobody answers. On a strip two stakes wide, a wipe of four took 4 readings of 128, up to 42 rounds old. `durable` exempts them, but asking again is a design, and one of those had an end with two neighbours left.
   The change also has a price: on seeds 9322 and 9323, the scarce radio's open share fell from 0.25 to 0.18 and from 0.18 to 0.14.
 - **An unusable stake that is shown too long.** It is fixed for a stake that was once sound, and its tests fail on the old source. I wiped the neighbours that never hear such a stake, 11 rounds before it died. The old source showed it for ten more rounds, and the new for none.
-  But a stake that is planted late and cannot range is in nobody's roll at first. On batteries with links that carry one way, it was shown for a round too long, and `check` called that handheld unsafe.
+  But on batteries whose frames collide, a stake that was planted late and had no place was shown for a round too long, and `check` called that handheld unsafe. The tester also saw that with no fault.
 
 **R20 was called fixed, and its test passed by luck.** Two deaths leave a neck of three links. On that seed one of the three happened to be dead.
 With no dead links, the same survey showed the neck in nearly every round, and so did two fresh seeds of four. Each end misses the dead stake that was its peer, but counts a chain through the other, which its neighbour's list names for 40 hours.
@@ -105,4 +105,4 @@ I did not judge known issues that were not in the last reading's table.
 | R16, R20 | A handheld without the office's file shows a neck for up to 40 hours after the deaths that left it, and shows a weak district on mains power or on four to seven links. | For the neck, remember whom neighbours miss. That patch is not weighed. For the district, `needs_office`. |
 | R36 | By default a handheld shows a crevasse of under 0.5 m that the office has listed. | `needs_office`, with the office's bars sent by radio. |
 | the unsafe handheld | It is traced. Under 0.1% of usable stakes are just outside their regions, but they stand together, so a handheld beside them passes its limit. | Regions that are a tenth wider, for 3 to 7 points of the usable share. |
-| an unusable stake | One that has just been planted, and has no place, can be shown for a round too long. | It is not traced. Tell a new member of a roll at once, and not in the next sweep. |
+| an unusable stake | One that has just been planted, and has no place, can be shown for a round too long. | It is not traced. Words that run out sooner would do, at a cost in bytes. |
