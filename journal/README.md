@@ -32,6 +32,7 @@ These twenty shaped today's design. Read them in this order.
 
 - [A table of cases, and rates for the tests that luck decides](project/a-table-of-cases-and-rates.md)
 - [A test judged a handheld while its hosts stopped](project/a-test-judged-a-handheld-while-its-hosts-stopped.md)
+- [After a second whole run of the main job](project/after-a-second-whole-run.md)
 - [Clocks that wait](project/clocks-that-wait.md)
 - [Five tests that two redraws broke](project/what-a-partial-list-redrew.md)
 - [Four tests that the redraw of format 8 left failing](project/what-format-8-redrew.md)
@@ -565,6 +566,7 @@ These twenty shaped today's design. Read them in this order.
 - [A clock that ran ahead was excused as a queue](checking/a-fast-clock-was-excused.md)
 - [A dead life's sleep excused the next](checking/a-dead-lifes-sleep.md)
 - [A declared loss of 1% excused a lost rack's readings](checking/a-little-loss-excused-a-lost-rack.md)
+- [A last test before 0.11.0](checking/a-last-test-before-0.11.0.md)
 - [A negative age passed](checking/a-negative-age-passed.md)
 - [A path passed for a URI, and a damaged footer for sound](checking/paths-and-footers.md)
 - [A second reading after bookings and sweeps](checking/a-second-reading-after-bookings-and-sweeps.md)

@@ -1,6 +1,6 @@
 # The figures of 0.11.0, and what is left
 
-[The benchmarks page](../../docs/benchmarks.md#current-figures) has the alternating runs and the full run on a real radio. This entry sets them against the targets, and lists what was not done.
+This entry sets the first figures of 0.11.0 against the targets, and lists what was not done. [A later one](after-a-second-whole-run.md) has the fixes that followed, and both whole runs on a real radio.
 [The entry before it](after-bookings-and-sweeps.md) has the figures that were not measured again.
 
 ## The main job
@@ -38,7 +38,7 @@ It stays shut, so no work on speed was done: there is no sentry, and no hourly w
 Slips, lags, outages, fixed altitudes, a district with empty disks and the office's cut links have left it.
 
 **The worst is a route over a gap.** If both banks go back to copies of their disks that are older than the links across it, handhelds and the office show the gap as clear for good. [An independent tester (a model)](../checking/a-test-before-0.11.0.md) showed that on three seeds of three.
-`any-restart-may-be-a-wipe.patch` in `benchmarks/tradeoffs/patches` mends the first of its cases. I left it out because it would close districts at the office after every power cut, and was neither weighed nor run against the suite. Begin there.
+A patch that counted any restart as a possible wipe mended the first of its cases, and [another design](../handhelds/an-old-disk-is-a-long-outage.md) has since replaced it. I left it out because it would close districts at the office after every power cut, and was neither weighed nor run against the suite.
 
 ## What became worse
 
