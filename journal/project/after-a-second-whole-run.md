@@ -18,6 +18,7 @@ Both are `python -m benchmarks.main_job`. They have different seeds, and so diff
 | alarms known within an hour; a lone one's median | 66%; 15 minutes | 64%; **23 minutes** | 95%; 5 |
 | silent ground closed at the office: the median, and the worst | 12.5 and 42.5 minutes | **20.5 and 52.5** | 30 |
 | stakes that the office had an estimate of | 9,482 | **7,596** | nearly all |
+| the office's share of the central map's clear ground | 0.019 | **0.006** | 0.95 |
 | readings in the office | 0.4% | 0.5% | 98% |
 | stakes that raise `spares`; that `cut` names at the end | 14,610; 1,373 | 14,450; 1,301 | |
 
@@ -26,6 +27,16 @@ The office pays for that fix with fewer standings. The central map gained most f
 
 **The tail of the regions did not go with the starving,** as [three small surveys had hinted](../localization/the-tail-of-the-regions.md). The worst handheld showed 11 stakes that were up to 1.28 radii and 4.6 m off, in rounds 320 to 335, late in the storm. The other showed one stake at up to 1.09 radii, in rounds 462 to 479.
 I did not trace either. The hole that the same entry names, where a silent receiver counts as an anchor, is the first thing to weigh.
+
+## `frostmark`, in turns with the first version
+
+| seeds | this version | the first version |
+| --- | --- | --- |
+| 640311 to 640313, at 2d07bd52 | 0.962, 0.965, 0.964, in 686 to 719 s | 0.943, 0.945, 0.950, in 254 to 268 s |
+| 712401 to 712403, at 577ceb7a | 0.959, 0.954, **0.967 with `recovery` broken**, in 703 to 775 s | 0.940, 0.937 with `recovery` broken, 0.948, in 255 to 265 s |
+
+So the target of 0.96 with every promise, which the first seeds met, is missed on the next three. The lead over the first version is 0.014 to 0.020 on all six, so the seeds probably explain the fall.
+The miss of `recovery` is not traced. That run also ends with a false `opening` at two stakes, and all three end with `cut` naming 136 to 161.
 
 ## The gate
 
