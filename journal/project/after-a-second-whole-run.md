@@ -73,3 +73,25 @@ The stake has 31,444 lines, against a target of 25,000, and the manual has about
 
 The test that had failed in CI showed [a bug of the product](../readings/a-refusal-outlived-its-collection.md), which 0.10.0 has too. That test had failed once before, and had then been judged wrong.
 The hosts' tests were then [run under pauses](tests-of-hosts-under-pauses.md), and the fleets of real devices now [run in turns](devices-that-run-in-turns.md). So no test runs several devices at once in real time.
+`.ci/run` then passed whole in a fresh clone of 6fce4a5b: 6,548 tests, and 2,419 under the lowest versions. It took 38 minutes beside the full run. Only prose changed after that commit.
+
+## The scoreboard
+
+It ran after the changes had been merged, and so weighs them only together: 27 grounds, with the whole hostile board, on seeds 1714 and 1715, against 47a19408. It exits with 1.
+
+| ground | before | after |
+| --- | --- | --- |
+| `cliff` | every promise holds | **`honest` breaks on seed 1715,** at 89.8% for two rounds |
+| `demo` | every promise holds | `recovery` breaks on seed 1714 |
+| `six-neighbours` | 0.478 | **0.423** |
+| `strong-surge` | 0.678 | **0.645** |
+| `thin-valleys`; `narrow-mesh-wrong-side` | 0.241; 0.235 | 0.277; 0.268 |
+| `frostmark-field-small`: open; usable at the end | 0.762; 0.899 | 0.761; **0.832** |
+| `three-receivers`; `random-receivers` | 0.719; 0.752 | 0.711; 0.756 |
+
+The other 18 moved by about 0.01 or less in open share, and no ground misled more stakes.
+`cliff` kept `honest` on seven more seeds, but needed more of its regions than before in five of them. So it may be more than luck. It is a known issue, with no test and no traced cause.
+
+## Not done
+
+The sweep of 40 seeds, a twin of the main job, `clusters`, `ridge` and `storm` at full size, any season, and any work on the cluster. The finds' scripts [do not all exit 0](../checking/this-rounds-finds-replayed.md).
