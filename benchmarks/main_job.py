@@ -6,7 +6,8 @@
 
 The stakes run on batteries, and 5% die before the first fault. Each team books a route of 5 km, or the longest that
 there is room for, and drives it at 30 km/h. The routes keep out of the storm, and the teams leave one after another.
-It exits with 1 if a promise other than `recovery` breaks, a handheld is unsafe, or any stake raises `moved`.
+It exits with 1 if a promise breaks, a handheld is unsafe or over its budget, or any stake raises `moved`.
+So it does if the record is too short or too thin to rule those out.
 With `--twin`, it also does if the survey ends over two points less usable than it does without teams and gateways.
 """
 
@@ -97,6 +98,15 @@ def judged(survey: Survey, folder: Path, workers: int) -> dict[str, Any]:
     return figures
 
 
+def missed(figures: dict[str, Any]) -> list[str]:
+    misses = [name for name, each in figures["promises"].items() if not each["holds"]]
+    if handhelds := figures.get("handhelds"):
+        misses += ["a handheld's safety"] * (not handhelds["safe"])
+        misses += ["a handheld's budget"] * (not handhelds["within_budget"])
+    misses += ["a whole record"] * (not (figures["complete"] and (misses or figures["holds"])))
+    return misses + ["a false `moved`"] * ("moved" in figures["measures"]["alarms"])
+
+
 def usable_at_end(figures: dict[str, Any]) -> float:
     return float(np.mean(figures["series"]["usable_share"][-LAST_ROUNDS:]))
 
@@ -140,9 +150,7 @@ def main(
     click.echo(f"{name}, seed {seed}")
     aged = weathered(with_gateways(plain, gateways), dead, not mains)
     busy = judged(with_teams(aged, teams, _first_fault_s(plain) + LEAD_S), out / "busy", workers)
-    misses = [name for name, each in busy["promises"].items() if name != "recovery" and not each["holds"]]
-    misses += ["an unsafe handheld"] * (not busy["handhelds"]["safe"])
-    misses += ["a false `moved`"] * ("moved" in busy["measures"]["alarms"])
+    misses = missed(busy)
     print_trips(busy)
     click.echo(f"usable at the end: {usable_at_end(busy):.3f}")
     if twin:
@@ -150,6 +158,7 @@ def main(
         cost = alone["measures"]["open_share"] - busy["measures"]["open_share"]
         click.echo(f"usable at the end, without teams and gateways: {usable_at_end(alone):.3f}")
         click.echo(f"their cost in open share: {cost:.4f} (target 0.005)")
+        misses += [f"{each} without teams and gateways" for each in missed(alone)]
         misses += ["the usable share"] * (usable_at_end(alone) - usable_at_end(busy) > MOST_COST)
     for line in lines(out / "busy" / "run"):
         click.echo(line)
