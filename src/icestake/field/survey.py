@@ -182,7 +182,8 @@ class Survey:
 
     @cached_property
     def stops(self) -> Stops:
-        return Stops(self.published, self.round_s, self.range_m, self.sheet.terrain.max_speed_m_per_day)
+        m_per_day, silent_s = self.sheet.terrain.max_speed_m_per_day, SILENT_ROUNDS * self.beat_s
+        return Stops(self.published, self.round_s, self.range_m, m_per_day, silent_s, self.waypoints)
 
     @cached_property
     def rides(self) -> Rides:

@@ -41,6 +41,17 @@ def test_a_link_whose_ends_have_had_no_place_since_it_was_sound_is_barred_where_
     assert bar.area.contains(shapely.Point(22, 0).buffer(30))
 
 
+@pytest.mark.parametrize("placed", [(), (0,), (0, 1)])
+def test_a_link_whose_ends_never_had_places_together_is_still_barred(placed):
+    xy, links = np.array([(0.0, 0), (45, 0)]), gather(*map(np.array, ([0], [1], [0.0], [45.0], [True])))
+    places = [np.nan * xy for _ in range(3)]
+    for stake in placed:
+        places[stake][stake] = xy[stake]
+    trail = Trail(86400.0 * np.arange(3), places, 90.0, 1.0, xy)
+    bars = link_bars(Suspects(np.array([0]), *np.array([[1e5], [1.5e5]])), links, trail, shapely.Polygon())
+    assert shapely.union_all([bar.area for bar in bars]).contains(shapely.Point(22, 0).buffer(30))
+
+
 @pytest.mark.parametrize(("gap_m", "is_barred"), [(3.0, True), (0.0, False)])
 def test_one_tape_on_each_of_some_parallel_links_bars_a_gap(tmp_path, gap_m, is_barred):
     run = write(tmp_path, lambda hour: XY, 24)

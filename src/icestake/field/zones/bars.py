@@ -38,8 +38,7 @@ def link_bars(
 ) -> list[Bar]:
     """Round each link where it is now, and where its ice is, which differ if its stakes were replanted or are dead.
 
-    A link whose middle `share` lies well within the bars of `listed` crevasses is left to those. One whose far end has
-    no place on record, as when its machine's folder was lost, may lie in any direction.
+    A link whose middle `share` lies well within the bars of `listed` crevasses is left to those.
     """
     stakes = np.column_stack([links.a, links.b])[suspects.link]
 
@@ -63,10 +62,29 @@ def link_bars(
         then[rows], stops[rows] = xy[stakes[rows]], stop
     earlier, present = np.flatnonzero(is_wanted & (stops >= 0)), np.flatnonzero(is_wanted & is_drawn)
     areas = [*trail.carried(beside(then[earlier], trail.range_m), stops[earlier]), *beside(now[present], trail.range_m)]
-    alone = np.flatnonzero((stops < 0) & (np.isnan(last := trail.last_places()[stakes])[..., 0].sum(axis=1) == 1))
-    areas += [*shapely.buffer(shapely.points(np.fmax(last[alone, 0], last[alone, 1])), trail.range_m, quad_segs=2)]
-    rows = np.concatenate([earlier, present, alone])
-    return list(map(Bar, areas, suspects.since_s[rows].tolist(), suspects.link[rows, None]))
+    unplaced = np.flatnonzero((stops < 0) & ~is_drawn)
+    guessed, guesses = _anywhere_near(stakes[unplaced], trail)
+    rows = np.concatenate([earlier, present, unplaced[guessed]])
+    return list(map(Bar, areas + guesses, suspects.since_s[rows].tolist(), suspects.link[rows, None]))
+
+
+def _anywhere_near(stakes: np.ndarray, trail: Trail) -> tuple[np.ndarray, list[shapely.Geometry]]:
+    """Rows of these links, whose ends never had places together, with the ground in which each may lie.
+
+    That is in any direction from an end's last place, as when the other's machine was lost. If neither end ever had
+    one, it is round their waypoints. A stake with no waypoint either closes all the ground on which it may stand.
+    """
+    last = trail.last_places()
+    planned = np.full(last.shape, np.nan)
+    planned[: len(trail.waypoints)] = trail.waypoints
+    is_known = np.isfinite(last[stakes, 0])
+    is_planned = np.isfinite(planned[stakes, 0]) & ~is_known.any(axis=1, keepdims=True)
+    round_last, round_planned = (
+        shapely.buffer(shapely.points(xy), trail.range_m, quad_segs=2)
+        for xy in (last[stakes[is_known]], planned[stakes[is_planned]])
+    )
+    rows = np.append(np.nonzero(is_known)[0], np.nonzero(is_planned)[0])
+    return rows, [*round_last, *trail.carried(round_planned, np.zeros(len(round_planned), int))]
 
 
 def pockets(barred: shapely.Geometry, xy: np.ndarray, range_m: float) -> shapely.Geometry:

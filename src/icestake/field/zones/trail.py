@@ -32,9 +32,17 @@ class Stops:
     """The stakes' places at earlier times."""
 
     def __init__(
-        self, published: Callable[[float], Published], round_s: float, range_m: float, m_per_day: float
+        self,
+        published: Callable[[float], Published],
+        round_s: float,
+        range_m: float,
+        m_per_day: float,
+        silent_s: float,
+        waypoints: np.ndarray,
     ) -> None:
+        """A stake still vouches for ground at an age of `silent_s`, which long rounds make longer than a day."""
         self._published, self._round_s, self.range_m, self.m_per_day = published, round_s, range_m, m_per_day
+        self._guessed_s, self._waypoints = max(_GUESSED_S, 2 * silent_s), waypoints
         self._places: dict[float, np.ndarray] = {}
 
     def until(self, t_s: float, stakes: Estimates) -> "Trail":
@@ -42,18 +50,17 @@ class Stops:
         step_s = DAY_S * 2 ** math.ceil(math.log2(max(t_s / DAY_S / _MOST_STOPS, 1)))
         early_s = _FIRST_ROUNDS * self._round_s * 2.0 ** np.arange(20)
         times_s = [each for each in (*early_s[early_s < step_s], *np.arange(step_s, t_s, step_s)) if each < t_s]
-        return Trail(
-            np.array([*times_s, t_s]), [*self.at(times_s), self._measured(stakes)], self.range_m, self.m_per_day
-        )
+        places = [*self.at(times_s), self._measured(stakes)]
+        return Trail(np.array([*times_s, t_s]), places, self.range_m, self.m_per_day, self._waypoints)
 
     def at(self, times_s: Sequence[float]) -> list[np.ndarray]:
         for t_s in sorted({*times_s} - self._places.keys()):
             xy, _, age_s = self._published(t_s)
-            self._places[t_s] = np.where(age_s[:, None] < _GUESSED_S, xy, np.nan)
+            self._places[t_s] = np.where(age_s[:, None] < self._guessed_s, xy, np.nan)
         return [self._places[each] for each in times_s]
 
     def _measured(self, stakes: Estimates) -> np.ndarray:
-        return places_of(stakes.take(stakes.age_s < _GUESSED_S), self.range_m)
+        return places_of(stakes.take(stakes.age_s < self._guessed_s), self.range_m)
 
 
 class Trail(NamedTuple):
@@ -61,6 +68,7 @@ class Trail(NamedTuple):
     places: list[np.ndarray]  # of every stake at each, or NaN
     range_m: float
     m_per_day: float  # the speed bound
+    waypoints: np.ndarray = np.empty((0, 2))  # where the first stakes were to be planted, or NaN
 
     def stop_before(self, t_s: np.ndarray) -> np.ndarray:
         """Or the first."""
