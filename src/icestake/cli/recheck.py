@@ -47,6 +47,8 @@ def command(runs: tuple[Path, ...], paths: tuple[Path, ...], for_s: float, at: s
     for path, way, cuts in zip(paths, ways, found, strict=True):
         length_m = way.length / ground.map_scale
         click.echo(f"CUT: {path} is not clear{until}." if cuts else f"{path}: all {length_m:,.0f} m are clear{until}.")
+        if len(way.geoms) > 1:
+            click.echo(f"  It has {len(way.geoms):,} separate lines, and the ground between them is not checked.")
         for cut in cuts:
             where = f"{cut.along_m:,.0f} m along, at {place_text(place_of(cut.start, ground))}"
             click.echo(f"  {cut.what} takes {cut.length_m:,.0f} m of it, from {where}")

@@ -12,9 +12,10 @@ import shapely
 from matplotlib.path import Path as Drawn
 
 from icestake.errors import UserError
-from icestake.field.gis.avoid import read_avoided
+from icestake.field.gis.avoid import read_avoided, read_way
 from icestake.field.ground import Ground
 from icestake.field.routing.route import find_route
+from icestake.field.team_way import TeamWay
 
 PLACES = {"alps": ("EPSG:32632", 8.03, 46.5), "180 degrees": ("EPSG:3031", 180, -80), "west": ("EPSG:32606", -147, 63)}
 SQUARE = np.array([(-50, -60), (50, -60), (50, 60), (-50, 60), (-50, -60)], float)
@@ -55,6 +56,11 @@ def gpx(path, *segments):
     points = ("".join(f'<trkpt lat="{lat}" lon="{lon}"/>' for lon, lat in segment) for segment in segments)
     track = "".join(f"<trkseg>{each}</trkseg>" for each in points)
     (path := path / "avoid.gpx").write_text(f'<gpx version="1.1" creator="test"><trk>{track}</trk></gpx>')
+    return path
+
+
+def as_tracks(path):
+    path.write_text(path.read_text().replace("</trkseg><trkseg>", "</trkseg></trk><trk><trkseg>"))
     return path
 
 
@@ -99,7 +105,7 @@ def test_a_loop_with_breaks_bars_its_inside_whatever_else_was_driven(tmp_path, s
     rng.shuffle(segments)
     path = gpx(tmp_path, *map(site.degrees, segments))
     if seed % 2:
-        path.write_text(path.read_text().replace("</trkseg><trkseg>", "</trkseg></trk><trk><trkseg>"))
+        as_tracks(path)
     area = site.area(path)
     assert area.covers(shapely.Polygon(0.8 * lap)) and not area.intersects(shapely.Point(0, 450).buffer(40))
 
@@ -109,7 +115,39 @@ def test_a_loop_on_the_way_is_barred_and_a_bend_or_a_row_of_lines_is_not(tmp_pat
     on_the_way = np.array([(-500, 0), (50, 0), (50, 90), (-50, 90), (0, -50), (500, -50)])
     assert site.area(gpx(tmp_path, site.degrees(on_the_way))).covers(shapely.Point(10, 50))
     for lines in ([SQUARE[:4]], [SQUARE[:2], SQUARE[2:4], SQUARE[1::-1] + np.array([0, 8])]):
-        assert not site.area(gpx(tmp_path, *map(site.degrees, lines))).intersects(shapely.Point(0, 0).buffer(40))
+        path = as_tracks(gpx(tmp_path, *map(site.degrees, lines)))
+        assert not site.area(path).intersects(shapely.Point(0, 0).buffer(40))
+
+
+@pytest.mark.parametrize("break_m", [5, 90, 900])
+def test_a_track_is_one_way_across_its_breaks(tmp_path, break_m):
+    site, south = Site(), np.array([(0, -300), (0, -100), (0, 0)]) - (0, break_m / 2)
+    across = shapely.LineString([south[0], -south[0]])
+    path = gpx(tmp_path, site.degrees(south), site.degrees(-south[::-1]))
+    assert site.area(path).covers(across) and across.buffer(2).covers(site.area(path))
+    assert read_way(path, site.crs, site.box).length == pytest.approx(across.length)
+    assert TeamWay.read(path, site.crs, site.box).ahead.length == pytest.approx(across.length)
+
+
+@pytest.mark.parametrize(("break_m", "is_joined"), [(5, True), (90, True), (200, False)])
+@pytest.mark.parametrize("form", ["tracks", "parts"])
+def test_the_next_track_or_part_goes_on_across_a_short_break(tmp_path, form, break_m, is_joined):
+    site, south = Site(), np.array([(60, -300), (10, -100), (0, 0)]) - (0, break_m / 2)
+    lines = site.degrees(south), site.degrees(-south[::-1])
+    if form == "tracks":
+        path = as_tracks(gpx(tmp_path, *lines))
+    else:
+        path = geojson(tmp_path, a={"type": "MultiLineString", "coordinates": lines})
+    assert site.area(path).covers(shapely.Point(0, 0)) == is_joined
+    assert len(read_way(path, site.crs, site.box).geoms) == 2 - is_joined
+
+
+def test_features_that_were_drawn_apart_and_exported_borders_stay_apart(tmp_path):
+    site, south = Site(), np.array([(0, -300), (0, -20)])
+    a, b = ({"type": "LineString", "coordinates": site.degrees(each)} for each in (south, -south[::-1]))
+    assert not site.area(geojson(tmp_path, a=a, b=b)).intersects(shapely.Point(0, 0))
+    borders = as_tracks(gpx(tmp_path, *(site.degrees(SQUARE / 10 + (east, 0)) for east in (-40, 40))))
+    assert not site.area(borders).intersects(shapely.LineString([(0, -50), (0, 50)]))
 
 
 def test_a_true_hole_stays_clear_and_a_second_area_typed_as_a_ring_does_not(tmp_path):

@@ -11,6 +11,7 @@ from pyproj import CRS
 
 from icestake.errors import UserError
 from icestake.field.gis.archives import vector_files
+from icestake.field.gis.breaks import breaks_in, ways_of
 from icestake.field.gis.coordinates import Box, require_crs
 from icestake.field.gis.enclosure import Outline, barred_by, barred_together, outlines_of
 from icestake.field.gis.sides import SIDE_M, moved_line
@@ -62,7 +63,7 @@ def read_polygons(path: Path, crs: str | None, box: Box) -> shapely.Geometry:
 
 
 def read_way(path: Path, crs: str | None, box: Box) -> shapely.MultiLineString:
-    """All the lines of a file, or the corners in a table from `route`. One that is there twice counts once."""
+    """All the ways of a file, or the corners in a table from `route`. One that is there twice counts once."""
     if path.suffix.lower() == ".csv":
         if any((sheet := read_sheet(path, ("x", "y"), exact=("id",))).cells["id"]):
             raise UserError(f"{path} has a column `id`, so it lists stakes or places; give a file that `route` wrote")
@@ -71,10 +72,10 @@ def read_way(path: Path, crs: str | None, box: Box) -> shapely.MultiLineString:
         with vector_files(path, every_member=True) as files:
             layers = [layer for file in files for layer in read_layers(file)]
             layers = [each._replace(shapes=each.shapes[shapely.get_dimensions(each.shapes) == 1]) for each in layers]
-            features = [each for layer in layers if len(layer.shapes) for each in _outlines(layer, crs, box)]
-        if not all(features):
+            read = [(list(_outlines(layer, crs, box)), _are_tracks(layer)) for layer in layers if len(layer.shapes)]
+        if not all(all(features) for features, _ in read):
             raise UserError(f"{path}: one of its lines lies outside the survey; {_needs(crs)}")
-        lines = [ring for outlines in features for outline in outlines for ring in outline.rings]
+        lines = [np.vstack(way) for features, are_tracks in read for way in ways_of(features, are_tracks)]
     if not (distinct := {line.round(2).tobytes(): line for line in lines if np.ptp(line, axis=0).any()}):
         raise UserError(f"{path}: there is no route or track in it")
     return shapely.MultiLineString(list(distinct.values()))
@@ -93,11 +94,17 @@ def _areas(layer: VectorLayer, crs: str | None, box: Box) -> list[shapely.Geomet
     """What each feature bars of the box. Some receivers begin a new track after each break, so those count together."""
     features, survey = list(_outlines(layer, crs, box)), shapely.box(*box)
     areas = [barred_by(outlines).intersection(survey) for outlines in features]
-    if (layer.driver, layer.name) == ("GPX", "tracks") and sum(map(bool, features)) > 1:
-        together = barred_together([outline for each in features for outline in each]).intersection(survey)
+    together = breaks_in(ways_of(features, _are_tracks(layer)))
+    if _are_tracks(layer) and sum(map(bool, features)) > 1:
+        together = together.union(barred_together([outline for each in features for outline in each]))
+    if together := together.intersection(survey):
         nearest = np.nan_to_num(shapely.distance(areas, together), nan=np.inf).argmin()
         areas[nearest] = areas[nearest].union(together)
     return areas
+
+
+def _are_tracks(layer: VectorLayer) -> bool:
+    return (layer.driver, layer.name) == ("GPX", "tracks")
 
 
 def _outlines(layer: VectorLayer, crs: str | None, box: Box) -> Iterator[list[Outline]]:
