@@ -6,6 +6,7 @@ from typing import NamedTuple
 import shapely
 from shapely.ops import substring
 
+from icestake.field.along import Pass, first_pass_m, passes_of
 from icestake.field.gis.avoid import read_way
 from icestake.field.gis.coordinates import Box
 from icestake.field.ground import KINDS, Ground
@@ -13,6 +14,9 @@ from icestake.field.ground import KINDS, Ground
 OFF_M = 80.0  # a team further from its route has left the corridor that it booked
 BESIDE_M = 30.0  # a hazard so near the end of the clear way is what ends it, since bars have a rim of doubt
 _SLIVER_M = 0.01
+_AS_NEAR_M = 5.0  # a receiver cannot tell passes apart by less
+_HEADING_M = 10.0  # of driving give a heading, where a standing receiver's wander does not
+_AGAINST = -0.5  # the cosine of 120 degrees
 
 
 class Ahead(NamedTuple):
@@ -35,6 +39,9 @@ class Ahead(NamedTuple):
 class TeamWay:
     def __init__(self, line: shapely.LineString) -> None:
         self.ahead, self.off_m = line, 0.0
+        self._rest = line  # what is ahead, and before it any turn that the team has cut short and may yet go back to
+        self._from: complex | None = None  # where the team's heading was last taken
+        self._heading = 0j
 
     @classmethod
     def read(cls, path: Path, crs: str | None, box: Box) -> "TeamWay":
@@ -42,18 +49,27 @@ class TeamWay:
         return cls(shapely.LineString(shapely.get_coordinates(read_way(path, crs, box))))
 
     def follow(self, x: float, y: float) -> None:
-        """A route that comes back past a place is joined on its first pass."""
-        here, ahead = shapely.Point(x, y), self.ahead
-        self.off_m = ahead.distance(here)
-        if self.off_m <= OFF_M and ahead.length:
-            from_m = _first_m(ahead, shapely.Point(x, y).buffer(OFF_M + 1))
-            done_m = from_m + substring(ahead, from_m, from_m + 2 * OFF_M).project(here)
-            self.ahead = self.part(done_m, ahead.length)
+        """Of passes that are about as near, the team is on the first that it does not drive against.
+
+        An earlier one is forgotten only once it has been driven, or the team is far from it.
+        """
+        here, rest = complex(x, y), self._rest
+        if self._from is None:
+            self._from = here
+        elif abs(step := here - self._from) >= _HEADING_M:
+            self._from, self._heading = here, step / abs(step)
+        self.off_m = rest.distance(shapely.Point(x, y))
+        if passes := passes_of(rest, here, OFF_M):
+            while len(passes) > 1 and _is_left_behind(*passes[:2]):
+                del passes[0]
+            least_m = min(each.away_m for each in passes)
+            near = (each for each in passes if each.away_m <= least_m + _AS_NEAR_M)
+            own = next((each for each in near if (self._heading / each.heading).real > _AGAINST), passes[0])
+            self.ahead, self._rest = (_part(rest, each.along_m, rest.length) for each in (own, passes[0]))
 
     def part(self, from_m: float, to_m: float) -> shapely.LineString:
         """Of what is ahead, in the map's metres."""
-        part = substring(self.ahead, from_m, to_m) if self.ahead.length else self.ahead
-        return part if isinstance(part, shapely.LineString) else shapely.LineString([part, part])
+        return _part(self.ahead, from_m, to_m)
 
     def look(self, ground: Ground) -> Ahead:
         way = self.ahead
@@ -64,7 +80,17 @@ class TeamWay:
         return Ahead(clear_m / ground.map_scale, way.length / ground.map_scale, way.interpolate(clear_m), barred_by)
 
 
+def _is_left_behind(first: Pass, then: Pass) -> bool:
+    """The way between the two is no longer than the team's own, so no turn has been cut short."""
+    return then.away_m + _AS_NEAR_M < first.away_m and then.along_m - first.along_m < first.away_m + 2 * _AS_NEAR_M
+
+
+def _part(way: shapely.LineString, from_m: float, to_m: float) -> shapely.LineString:
+    part = substring(way, from_m, to_m) if way.length else way
+    return part if isinstance(part, shapely.LineString) else shapely.LineString([part, part])
+
+
 def _first_m(way: shapely.LineString, area: shapely.Geometry) -> float:
     """How far along it the way first touches the area; its length if it never does."""
     touched = shapely.points(shapely.get_coordinates(way.intersection(area)))
-    return float(shapely.line_locate_point(way, touched).min(initial=way.length))
+    return float(first_pass_m(way, touched).min(initial=way.length))

@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import shapely
 
+from icestake.field.along import first_pass_m
 from icestake.field.ground import KINDS, Ground
 
 _ROUNDING_M = 0.05  # of a way that was saved in degrees, and may start on the very edge of clear ground
@@ -33,7 +34,7 @@ def cuts_of(way: shapely.Geometry, ground: Ground) -> list[Cut]:
     cuts = []
     for kind, name, part in parts:
         if len(corners := shapely.points(shapely.get_coordinates(part))):
-            along_m = shapely.line_locate_point(way, corners) / ground.map_scale
+            along_m = first_pass_m(way, corners) / ground.map_scale
             cuts.append(
                 Cut(kind, name, corners[along_m.argmin()], along_m.min().item(), part.length / ground.map_scale)
             )
