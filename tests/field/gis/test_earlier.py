@@ -1,3 +1,6 @@
+import sqlite3
+from contextlib import closing
+
 import numpy as np
 import pyarrow as pa
 import pyogrio
@@ -45,6 +48,39 @@ def test_an_export_replaces_nobodys_own_work(tmp_path):
         with pytest.raises(UserError, match="choose another --out"):
             export(path)
         assert path.read_bytes() == before
+
+
+def alter(path, *statements):
+    with closing(sqlite3.connect(path)) as file, file:
+        for statement in statements:
+            file.execute(statement)
+
+
+METADATA = "CREATE TABLE gpkg_metadata (md_standard_uri TEXT, metadata TEXT)"
+
+
+@pytest.mark.parametrize(
+    ("table", "statements"),
+    [
+        ("qgis_projects", ["CREATE TABLE qgis_projects (name TEXT, content BLOB)"]),
+        ("fast", ["CREATE VIEW fast AS SELECT id FROM stakes"]),
+        ("gpkg_metadata", [METADATA, "INSERT INTO gpkg_metadata VALUES ('http://mrcc.com/qgis.dtd', 'Probed')"]),
+    ],
+)
+def test_what_another_program_keeps_in_a_geopackage_unlisted_is_not_lost(tmp_path, table, statements):
+    export(path := tmp_path / "survey.gpkg")
+    alter(path, *statements)
+    before = path.read_bytes()
+    with pytest.raises(UserError, match=table):
+        export(path)
+    assert path.read_bytes() == before
+
+
+def test_a_geopackage_that_another_program_has_only_opened_is_replaced(tmp_path):
+    export(path := tmp_path / "survey.gpkg", "old-stake")
+    alter(path, METADATA, "INSERT INTO gpkg_metadata VALUES ('http://gdal.org', '')", "ANALYZE")
+    export(path)
+    assert b"old-stake" not in path.read_bytes()
 
 
 def test_a_plan_replaces_an_earlier_plan_but_not_its_input(tmp_path):

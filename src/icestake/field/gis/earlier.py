@@ -12,6 +12,10 @@ from icestake.errors import UserError
 GEOJSON_NAME, STYLES_TABLE = "icestake", "layer_styles"
 _MARKS = {".gpx": 'creator="icestake"', ".geojson": f'"name": "{GEOJSON_NAME}"'}
 _OPTIONAL = {"fid", "geom", "lon", "lat", "longitude", "latitude"}  # columns that the format or the survey's CRS adds
+_OF_FORMAT = [
+    f"gpkg_{name}"
+    for name in ("contents", "ogr_contents", "spatial_ref_sys", "geometry_columns", "extensions", "metadata_reference")
+]
 _HEAD_BYTES = 4096
 
 
@@ -29,7 +33,7 @@ def refuse_others_work(path: Path, layers: Mapping[str, Sequence[str]]) -> None:
     if suffix == ".gpkg":
         if head.startswith("SQLite") and (others := ", ".join(map(repr, _other_layers(path, layers)))):
             raise UserError(
-                f"{path} has layers or columns that icestake did not write ({others}); choose another --out"
+                f"{path} has layers, columns or tables that icestake did not write ({others}); choose another --out"
             )
     elif suffix == ".csv":
         if _essential(head.partition("\n")[0].strip().split(",")) != _essential(next(iter(layers.values()))):
@@ -54,17 +58,30 @@ def _other_columns(path: Path, head: str, layers: Mapping[str, Sequence[str]]) -
 
 
 def _other_layers(path: Path, layers: Mapping[str, Sequence[str]]) -> list[str]:
-    """From the table of contents, since a vector reader does not list rasters."""
-    others = []
+    """From its tables, since a vector reader lists neither rasters nor what other programs keep there."""
+    others, ours = [], list(_OF_FORMAT)
     try:
         with closing(sqlite3.connect(f"{path.resolve().as_uri()}?immutable=1", uri=True)) as file:
             for name, description in file.execute("SELECT table_name, description FROM gpkg_contents").fetchall():
                 held = description_of(row[0] for row in file.execute("SELECT name FROM pragma_table_info(?)", [name]))
                 if held != description and not (name in layers and held == description_of(layers[name])):
                     others += [name] * (name != STYLES_TABLE)  # those are carried over
+                ours += [name, *(f"rtree_{name}_geom{part}" for part in ("", "_node", "_parent", "_rowid"))]
+            for (name,) in file.execute("SELECT name FROM sqlite_master WHERE type IN ('table', 'view')").fetchall():
+                if not (name in ours or name.startswith("sqlite_")) and _holds_work(file, name):
+                    others.append(name)
     except sqlite3.Error as error:
         raise UserError(f"{path} is no sound GeoPackage ({error}); remove it, or choose another --out") from error
     return others
+
+
+def _holds_work(file: sqlite3.Connection, table: str) -> bool:
+    """Programs that only open a file may leave some of the format's tables empty, and GDAL notes its own facts."""
+    if not table.startswith("gpkg_"):
+        return True
+    not_gdals = " WHERE md_standard_uri != 'http://gdal.org'" * (table == "gpkg_metadata")
+    quoted = table.replace('"', '""')
+    return file.execute(f'SELECT 1 FROM "{quoted}"{not_gdals}').fetchone() is not None
 
 
 def _essential(columns: Iterable[str]) -> list[str]:
