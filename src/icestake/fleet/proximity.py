@@ -1,6 +1,5 @@
 """What a handheld warns of. Each warning is a problem, empty if there is none, and details that may change."""
 
-import cmath
 import math
 from bisect import bisect_left
 from collections import Counter
@@ -15,6 +14,7 @@ from icestake.field.gis.coordinates import Box
 from icestake.field.ground import KINDS, Ground
 from icestake.field.shapes import polygons_of
 from icestake.field.team_way import TeamWay
+from icestake.world.compass import compass_point
 from icestake.world.document import read_bytes
 
 WARNINGS_M = (10.0, 25.0, 50.0)  # the warning changes at each: 1, 2.5 and 5 s ahead of a snowmobile at 36 km/h
@@ -24,7 +24,6 @@ _SOON_M = 250.0  # along a route. Further on, uncertain ground may yet be vouche
 _STANDING_M = 10.0  # a handheld that stays so near one place is not driving
 _PLACES_NAMED = 5
 _UNCERTAIN = "uncertain ground"
-_POINTS = ("east", "north-east", "north", "north-west", "west", "south-west", "south", "south-east")
 
 
 def nearby(ground: Ground, x: float, y: float) -> tuple[str, str]:
@@ -34,7 +33,7 @@ def nearby(ground: Ground, x: float, y: float) -> tuple[str, str]:
     barred = _barred(ground, here.buffer(WARNINGS_M[-1] * ground.map_scale))
     for what, way in [(what, way) for what, part in barred for way in _ways_to(part, here)]:
         if away_m := abs(way) / ground.map_scale:
-            point = _POINTS[round(cmath.phase(way) / math.tau * len(_POINTS)) % len(_POINTS)]
+            point = compass_point(ground.crs, complex(x, y), way)
             rings[bisect_left(WARNINGS_M[:-1], away_m)].append((what, f"{away_m:.0f} m to the {point}"))
         else:
             under.append(what)

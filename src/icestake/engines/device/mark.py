@@ -1,18 +1,15 @@
 """A GPS stake's mark as its file holds it, and what the stake says of it."""
 
-import cmath
-import math
 from datetime import datetime
 
 from pydantic import Field
 
 from icestake.errors import UserError
 from icestake.stake.ports import Mark, MarkFinding
+from icestake.world.compass import compass_point
 from icestake.world.datum import Box, from_degrees
 from icestake.world.document import Table
 from icestake.world.settings import StartTime
-
-_POINTS = ("east", "north-east", "north", "north-west", "west", "south-west", "south", "south-east")
 
 
 class MarkTable(Table):
@@ -30,9 +27,9 @@ class MarkTable(Table):
         return Mark((self.time - start).total_seconds(), x, y)
 
 
-def finding_text(finding: MarkFinding, has_mark: bool) -> str:
+def finding_text(finding: MarkFinding, has_mark: bool, crs: str, box: Box) -> str:
     if finding.miss:
-        point = _POINTS[round(cmath.phase(finding.miss) / math.tau * len(_POINTS))]
+        point = compass_point(crs, complex(box[0] + box[2], box[1] + box[3]) / 2, finding.miss)
         return (
             f"DOES NOT FIT: the receiver's fixes lie {abs(finding.miss):.1f} m {point} of it, so they are not used. "
             "Take the mark again at the stake, and check that both receivers give WGS84"

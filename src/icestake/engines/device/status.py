@@ -36,7 +36,7 @@ class Status:
         self._altimeter = altimeter
         self._ports |= {"altimeter": altimeter.port} if altimeter else {}
         self._problems: dict[str, str | None] = {}
-        self.has_mark = config.told.mark is not None
+        self.has_mark, self._crs = config.told.mark is not None, config.crs
         self.mark_finding = lambda: MarkFinding(False, False, 0j)
         self._is_unused = False, False  # its receiver: because the mark refutes it, or has never proven it
         self.battery: Callable[[], dict[str, Any]] = dict
@@ -54,7 +54,7 @@ class Status:
         finding = self.mark_finding()
         if self._receiver and (is_unused := (bool(finding.miss), finding.is_awaited)) != self._is_unused:
             self._is_unused = is_unused
-            log.warning("the mark %s", finding_text(finding, self.has_mark))
+            log.warning("the mark %s", self.mark_report()["mark"])
         if timer_s >= self._logged_s + HOUR_S:
             self._logged_s, now = timer_s, self._carried(output.estimate)
             log.info("at %.2f, %.2f, within %.2f m", now["x"], now["y"], now["reach_m"])
@@ -91,7 +91,8 @@ class Status:
     def mark_report(self) -> dict[str, Any]:
         finding = self.mark_finding()
         flags = {"is_refuted": bool(finding.miss), "awaits_mark": finding.is_awaited and finding.has_fix}
-        return {"mark": finding_text(finding, self.has_mark), **flags} if self._receiver else {}
+        text = finding_text(finding, self.has_mark, self._crs, self._told.box)
+        return {"mark": text, **flags} if self._receiver else {}
 
     def _device_problems(self) -> dict[str, str | None]:
         timer_s, radio, receiver = self._clock.timer_s(), self._radio, self._receiver

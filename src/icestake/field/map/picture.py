@@ -26,6 +26,7 @@ from icestake.field.map.frames import COLOURS, LARGEST_DRAWN_M, Frame, ground_bo
 from icestake.field.shapes import polygons_of
 from icestake.field.survey import STATES
 from icestake.times import time_text, when_text
+from icestake.world.compass import bearing_deg
 
 _SIZE_IN, _DPI = (12.0, 7.0), 125
 _MAIN, _CLOSE_UP = (0.012, 0.02, 0.70, 0.89), (0.724, 0.02, 0.264, 0.4526)  # shares of the figure
@@ -119,12 +120,12 @@ def ground_panel(
     axes.set(xlim=(low[0], high[0]), ylim=(low[1], high[1]))
     axes.spines[:].set_color(COLOURS["lost"])
     _scale_bar(axes, high[0] - low[0], pt_per_m)
-    _grid_marks(axes)
+    _grid_marks(axes, ground.crs)
     return axes, pt_per_m
 
 
-def _grid_marks(axes: Axes) -> None:
-    """The survey's x along the top and its y down the right, inside the frame; and the way to grid north."""
+def _grid_marks(axes: Axes, crs: str | None) -> None:
+    """The survey's x along the top and its y down the right, inside the frame; and the way to true north."""
     halo = [patheffects.withStroke(linewidth=2, foreground="white")]
     style = {"size": 7, "color": COLOURS["ink"], "path_effects": halo, "zorder": 11, "textcoords": "offset points"}
     axes.set(xticks=[], yticks=[])
@@ -141,7 +142,9 @@ def _grid_marks(axes: Axes) -> None:
                     "relpos": (1, 0.5) if axis else (0.5, 1),
                 }
                 axes.annotate(f"{at_m:.0f}", at, shift, "axes fraction", arrowprops=tick, **(style | place))  # type: ignore[arg-type]
-    axes.annotate("↑\nN", (0, 1), (10, -5), "axes fraction", ha="center", va="top", **(style | {"size": 11}))  # type: ignore[arg-type]
+    middle = complex(np.mean(axes.get_xlim()), np.mean(axes.get_ylim()))
+    upright = {"ha": "center", "va": "center", "rotation": bearing_deg(crs, middle, 1j), "size": 11}
+    axes.annotate("↑\nN", (0, 1), (16, -18), "axes fraction", **(style | upright))  # type: ignore[arg-type]
 
 
 def _panel(

@@ -1,6 +1,5 @@
 """What a team takes onto the ice: the briefing as a page, its trip, and the bars for its handheld."""
 
-import math
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -20,10 +19,10 @@ from icestake.field.report.charts import overview
 from icestake.field.routing.trip import Stop, Trip
 from icestake.field.survey import Moment
 from icestake.files import make_folder
+from icestake.world.compass import compass_point
 from icestake.world.run_folder import refuse_own_file
 
 PAGE, GROUND = "briefing.html", "ground.json"
-_POINTS = ("north", "north-east", "east", "south-east", "south", "south-west", "west", "north-west")
 _MOST_LINES = 40  # of a part, on the page
 
 
@@ -96,11 +95,9 @@ def _parts(
 
 
 def _remark(stop: Stop, ground: Ground) -> str:
-    east_m, north_m = np.subtract(stop.goal, stop.at or stop.goal) / ground.map_scale
-    point = _POINTS[round(math.atan2(east_m, north_m) / math.tau * len(_POINTS))]
-    short = (
-        f"It is {away_m:,.0f} m further {point}, off the route." if (away_m := math.hypot(east_m, north_m)) >= 1 else ""
-    )
+    at = complex(*(stop.at or stop.goal))
+    away_m = abs(way := complex(*stop.goal) - at) / ground.map_scale
+    short = f"It is {away_m:,.0f} m further {compass_point(ground.crs, at, way)}, off the route." * (away_m >= 1)
     why = CAUSES.get(stop.why, stop.why)
     return f"{why[:1].upper()}{why[1:]}{'. ' * bool(why)}{short}".strip()
 
