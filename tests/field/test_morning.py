@@ -2,6 +2,7 @@
 
 import json
 import math
+import re
 from datetime import UTC, datetime
 
 import numpy as np
@@ -11,9 +12,14 @@ import shapely
 from benchmarks import staged
 from icestake import NoRouteError, UserError, open_run
 from icestake.engines.sim import run_sim
+from icestake.field.briefing import describe_changes, visit_stops, with_trip
+from icestake.field.ground import Hazard
 from icestake.field.links.seam_fit import fit_windows
+from icestake.field.routing.route import find_route
+from icestake.field.routing.trip import round_trip
 from icestake.field.zones.inspections import record_inspection
 from icestake.record.writer import RecordWriter
+from icestake.stake.ports import DAY_S
 from icestake.times import survey_s
 from icestake.world.scenario import load_scenario
 from tests.field.conftest import stage
@@ -66,11 +72,32 @@ def test_a_briefing_places_the_new_crevasse_the_ground_that_it_took_and_the_stak
     assert math.dist((lost["at"]["x"], lost["at"]["y"]), xy[glacier.lost]) < 10
 
 
-def test_a_route_can_end_where_a_briefing_says(glacier):
-    said = icestake("status", glacier.run, "--since", "24h")
+def test_a_route_can_end_where_a_briefing_says(glacier, tmp_path):
+    said = icestake("briefing", glacier.run, "--from", "S100", "--for", "0", "--out", tmp_path)
     assert "(growing)" in said and "14 (0 new)" in said
-    end = said.split("short, at ")[1].split()[0]
-    assert "Route: " in icestake("route", glacier.run, "--from", "S100", "--to", end)
+    assert (ends := re.findall(r"short, at (\S+)", said))
+    assert all("Route: " in icestake("route", glacier.run, "--from", "S100", "--to", end) for end in ends)
+
+
+def test_no_crew_is_sent_to_clear_ground_that_its_base_may_not_reach(glacier, tmp_path):
+    said = icestake("status", glacier.run, "--since", "24h")
+    assert "m from any clear ground" in said and "routes end" not in said
+    now = open_run(glacier.run).at()
+    found = now.changes(DAY_S)
+    gone = shapely.Point(found["visits"][0]["at"]["x"], found["visits"][0]["at"]["y"])
+    nearest = shapely.Point(found["visits"][0]["nearest_clear"]["x"], found["visits"][0]["nearest_clear"]["y"])
+    moat = Hazard("hazard", "moat", gone.buffer(gone.distance(nearest) + 30).exterior.buffer(3))
+    ground, base = now.ground.avoiding([moat]), now.place("S100")
+    assert not moat.area.convex_hull.intersects(shapely.Point(base))
+    trip = round_trip(ground, base, visit_stops(found, now.moment), 5.0, 500.0, 10)
+    end = with_trip(found, trip, now.moment.survey)["visits"][0]["trip_ends"]
+    assert find_route(ground, base, (end["x"], end["y"])).length
+    with pytest.raises(NoRouteError):
+        find_route(ground, base, (nearest.x, nearest.y))
+    cut_off = with_trip(
+        found, round_trip(ground, base, visit_stops(found, now.moment), 5.0, 1.0, 10), now.moment.survey
+    )
+    assert "no way from the base comes near" in describe_changes(cut_off, None)
 
 
 def test_ice_that_only_flows_on_loses_no_ground(tmp_path):

@@ -53,7 +53,7 @@ def command(
     It exits with 1 if there is no trip from that place, or it cannot come near a --visit.
     """
     from icestake.api import open_run
-    from icestake.field.briefing import describe_changes
+    from icestake.field.briefing import describe_changes, with_trip
     from icestake.field.gis.coordinates import parse_stop
     from icestake.field.report.carried import trip_lines, write_briefing
     from icestake.field.routing.route import NoRouteError, check_margin
@@ -73,6 +73,7 @@ def command(
         try:
             if start is not None:
                 trip = now.round_trip(start, stops or None, most=len(stops) or most, lasting=for_s, margin_m=margin_m)
+                found = with_trip(found, trip, survey)
         except NoRouteError as reason:
             refusal = f"No trip: {reason}."
         step("writing")

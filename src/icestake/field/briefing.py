@@ -14,7 +14,7 @@ from icestake.field.crevasses.inventory import Crevasse
 from icestake.field.export import crevasse_facts, degree_columns, unmeasured_text
 from icestake.field.ground import KINDS, Ground
 from icestake.field.routing.route import walkable_ground
-from icestake.field.routing.trip import Stop
+from icestake.field.routing.trip import Stop, Trip
 from icestake.field.shapes import polygons_of
 from icestake.field.status import NEARLY_FULL
 from icestake.field.survey import STATES, Moment, Survey
@@ -310,6 +310,18 @@ def visit_stops(found: Data, moment: Moment) -> list[Stop]:
     return stops
 
 
+def with_trip(found: Data, trip: Trip, survey: Survey) -> Data:
+    """Each visit that the trip was asked to make says where its way ends, or that none comes near."""
+    ends = {(round(each.goal[0], 1), round(each.goal[1], 1)): each.at for each in (*trip.left_out, *trip.stops)}
+
+    def told(visit: Data) -> Data:
+        if not (at := visit["at"]) or (goal := (at["x"], at["y"])) not in ends:
+            return visit
+        return visit | {"trip_ends": ends[goal] and place_of(shapely.Point(ends[goal]), survey)}
+
+    return found | {"visits": list(map(told, found["visits"]))}
+
+
 def _groups(rows: np.ndarray, xy: np.ndarray, within_m: float) -> list[np.ndarray]:
     """Stakes that were never placed are one group."""
     is_placed = np.isfinite(xy[rows, 0])
@@ -404,6 +416,11 @@ def _visit_text(visit: Data, most: int) -> str:
     if not (at := visit["at"]):
         return f"{text}: never placed"
     text += f" at {place_text(at)}"
-    if (clear := visit["nearest_clear"]) and (away_m := np.hypot(clear["x"] - at["x"], clear["y"] - at["y"])) >= 1:
-        text += f"; routes end {away_m:,.0f} m short, at {place_text(clear)}"
-    return text
+    if "trip_ends" in visit and not visit["trip_ends"]:
+        return f"{text}; no way from the base comes near"
+    end = visit.get("trip_ends") or visit["nearest_clear"] or at
+    if (away_m := math.dist((end["x"], end["y"]), (at["x"], at["y"]))) < 1:
+        return text
+    if "trip_ends" in visit:
+        return f"{text}; from the base, routes end {away_m:,.0f} m short, at {place_text(end)}"
+    return f"{text}; {away_m:,.0f} m from any clear ground"  # which may be an island, so no crew is sent to it
