@@ -112,3 +112,17 @@ def test_a_replacement_does_not_inherit_the_mark(tmp_path, files):
     new = tmp_path / "new.toml"
     assert run("stake", new, "--write", IDS[2], "--scenario", tmp_path / "fleet" / "scenario.toml").exit_code == 0
     assert is_marked(files[IDS[2]]) and load_config(new).told.mark is None
+
+
+def test_an_older_mark_never_replaces_a_newer_one(files, tmp_path):
+    path, fleet = files[IDS[2]], tmp_path / "fleet"
+    (newer := tmp_path / "newer.csv").write_text(CSV)
+    (older := tmp_path / "older.csv").write_text(CSV.replace("01:00", "00:30").replace("4994044", "4994944"))
+    assert run("mark", fleet, "--from", newer).exit_code == 0
+    said = run("mark", fleet, "--from", older)
+    assert said.exit_code == 0 and "keeps its mark of 2027-07-03 01:00" in said.output and "Wrote 0" in said.output
+    for given in ("--from", older), ("46.4994944", LONGITUDE, "--time", "2027-07-03T00:30"):
+        said = run("mark", path, *given)
+        assert said.exit_code == 2 and "01:00" in said.output and "00:30" in said.output
+    assert is_marked(path)
+    assert run("mark", path, "46.4994944", LONGITUDE, "--time", TIME).exit_code == 0 and not is_marked(path)

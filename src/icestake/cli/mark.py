@@ -43,7 +43,9 @@ def command(
     if (latitude or time) if source else not (longitude and target.is_file()):
         raise click.UsageError("give a stake's file with LATITUDE and LONGITUDE, or give --from FILE without them")
     if source and target.is_dir():
-        count = mark_fleet(target, read_marks(source), source)
+        count, kept = mark_fleet(target, read_marks(source), source)
+        for why in kept:
+            click.echo(f"{why}.")
         return click.echo(f"Wrote {count:,} marks in {target}. Copy each of those stakes' files to it, and restart it.")
     config = load_config(target)
     stakes_time = None

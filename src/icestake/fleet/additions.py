@@ -6,11 +6,12 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 
+from icestake.engines.device.config import load_config
 from icestake.errors import UserError
 from icestake.files import make_folder, write_whole
 from icestake.fleet.folder_names import folder_name
 from icestake.fleet.provision import PROVISIONED, STAKE_FILE, mode_of, write_waypoints
-from icestake.fleet.replacement import stake_text
+from icestake.fleet.replacement import add_notice, note_first_install, stake_text
 from icestake.world.document import read_bytes
 from icestake.world.scenario import SCENARIO_FILE, Scenario, load_scenario
 from icestake.world.tables import Stakes, stakes_csv
@@ -31,6 +32,7 @@ def add_stakes(fleet: Path, rows: pa.Table) -> list[Path]:
     scenario = load_scenario(source := fleet / SCENARIO_FILE)
     table = scenario.sources["stakes"]
     former = read_bytes(table)
+    note_first_install(fleet, scenario)
     try:
         write_whole(table.with_stem(f"{table.stem}.first-{len(scenario.stakes)}"), former)
         write_whole(table, stakes_csv(_with(scenario.stakes, rows)))
@@ -44,6 +46,7 @@ def add_stakes(fleet: Path, rows: pa.Table) -> list[Path]:
         for path, text in zip(paths, texts.values(), strict=True):
             make_folder(path.parent)
             write_whole(path, text.encode(), mode_of(text))
+            add_notice(str(source), load_config(path), path)
         write_waypoints(scenario, fleet)
     except OSError as error:
         raise UserError(f"cannot write in {fleet}: {error.strerror}") from error

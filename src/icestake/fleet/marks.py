@@ -12,10 +12,11 @@ import tomli_w
 from pydantic import ValidationError
 
 from icestake.engines.device.config import Config, StakeFile, config_of, load_config
+from icestake.engines.device.later_keys import LATER, SINCE_0_10, hidden, shown
 from icestake.engines.device.mark import MarkTable
 from icestake.errors import UserError
 from icestake.files import replacing
-from icestake.world.document import read_bytes
+from icestake.world.document import read_bytes, read_document
 from icestake.world.sheet import read_sheet
 
 DEGREE_M = 111_000.0
@@ -24,7 +25,7 @@ _MOST_AHEAD = timedelta(minutes=10)  # of this computer's clock
 _NUMBER = r"\d+(?:\.\d+)?"
 _ANGLE = re.compile(rf"([-+NSEW]?) *({_NUMBER})(?: +({_NUMBER}))?(?: +({_NUMBER}))? *([NSEW]?)")
 _SIGNS = str.maketrans(dict.fromkeys("°º'\"\N{PRIME}\N{DOUBLE PRIME}:", " ") | {"\N{MINUS SIGN}": "-", ",": "."})
-_TABLE = re.compile(r"^[ \t]*\[mark\].*?(?=^[ \t]*\[|\Z)", re.MULTILINE | re.DOTALL)
+_TABLE = re.compile(rf"(?:{LATER}|^)[ \t]*\[mark\].*?(?=(?:{LATER}|^)[ \t]*\[|\Z)", re.MULTILINE | re.DOTALL)
 
 
 def _angle(text: str, sides: str) -> tuple[float, float]:
@@ -85,8 +86,20 @@ def _waypoints(path: Path) -> list[tuple[str, ...]]:
     ]
 
 
+def newer_marks(marks: Mapping[Path, MarkTable]) -> dict[Path, str]:
+    """The files that hold a newer mark than the one offered for them, each with words that say so."""
+    kept = {}
+    for path, mark in marks.items():
+        if (file := read_document(path, StakeFile, prepare=shown)).mark and file.mark.time > mark.time:
+            held, offered = (f"{each.time.astimezone(UTC):%Y-%m-%d %H:%M:%S} UTC" for each in (file.mark, mark))
+            kept[path] = f"{file.id!r} keeps its mark of {held}, which is newer than that of {offered}"
+    return kept
+
+
 def write_marks(marks: Mapping[Path, MarkTable], stakes_time: datetime | None = None) -> list[Config]:
     """By each stake's file, which keeps its other lines and its owner. If one is refused, none is written."""
+    for path, why in newer_marks(marks).items():
+        raise UserError(f"{why}. If the one in {path} is wrong, delete its table [mark] first")
     texts = {path: _with_mark(path, mark, stakes_time) for path, mark in marks.items()}
     for path, text in texts.items():
         try:
@@ -110,9 +123,11 @@ def _with_mark(path: Path, mark: MarkTable, stakes_time: datetime | None) -> str
             f"the mark of {config.told.id!r} is dated {mark.time.astimezone(UTC):%Y-%m-%d %H:%M} UTC, which has not "
             f"come yet: it is {now:%Y-%m-%d %H:%M} UTC. Check its date and time zone, and this computer's clock"
         )
-    text = _TABLE.sub("", read_bytes(path).decode("utf-8-sig")).rstrip() + "\n"
-    if "mark" in tomllib.loads(text):
+    before = read_bytes(path).decode("utf-8-sig")
+    text = _TABLE.sub("", before).rstrip() + "\n"
+    if "mark" in tomllib.loads(shown(text)):
         raise UserError(f"{path} has a mark that is not in a table [mark] of its own; remove that first")
-    text += "\n" + tomli_w.dumps({"mark": mark.model_dump()})
-    config_of(StakeFile.model_validate(tomllib.loads(text)), path)
+    is_known = not tomllib.loads(before).keys().isdisjoint(SINCE_0_10)  # to the first install
+    text += "\n" + (tomli_w.dumps if is_known else hidden)({"mark": mark.model_dump()})
+    config_of(StakeFile.model_validate(tomllib.loads(shown(text))), path)
     return text

@@ -32,7 +32,7 @@ from icestake.field.plan.folder import NO_SPEED
 from icestake.field.plan.terrain import read_terrain
 from icestake.files import write_whole
 from icestake.fleet.folder_names import folder_name
-from icestake.fleet.marks import read_marks, write_marks
+from icestake.fleet.marks import newer_marks, read_marks, write_marks
 from icestake.fleet.rounds import refuse_short_rounds
 from icestake.office.authority import KEY_FILE
 from icestake.stake.gnss.mark_check import can_prove
@@ -104,13 +104,15 @@ def provision(
         )
 
 
-def mark_fleet(folder: Path, marks: Mapping[str, MarkTable], source: object) -> int:
-    """Writes marks into the files of a fleet's GPS stakes. Returns how many."""
+def mark_fleet(folder: Path, marks: Mapping[str, MarkTable], source: object) -> tuple[int, list[str]]:
+    """Writes marks into the files of a fleet's GPS stakes. Returns how many, and why each of the others was not."""
     scenario = load_scenario(folder / SCENARIO_FILE, as_run=True)
     stakes = scenario.stakes
     if strays := [name for name in marks if name not in stakes.index or not stakes.gps[stakes.index[name]]]:
         raise UserError(f"{source}: the fleet has no GPS stake {strays[0]!r}; remove or rename that mark")
-    return len(write_marks({folder / folder_name(name, scenario) / STAKE_FILE: mark for name, mark in marks.items()}))
+    offered = {folder / folder_name(name, scenario) / STAKE_FILE: mark for name, mark in marks.items()}
+    kept = newer_marks(offered)
+    return len(write_marks({path: mark for path, mark in offered.items() if path not in kept})), [*kept.values()]
 
 
 @contextmanager

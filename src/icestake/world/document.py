@@ -40,9 +40,14 @@ def read_bytes(path: Path) -> bytes:
         raise UserError(f"{path}: {error.strerror}") from error
 
 
-def read_document(path: Path, model: type[T], edit: Callable[[dict[str, Any]], dict[str, Any]] = dict) -> T:
+def read_document(
+    path: Path,
+    model: type[T],
+    edit: Callable[[dict[str, Any]], dict[str, Any]] = dict,
+    prepare: Callable[[str], str] = str,
+) -> T:
     try:
-        return model.model_validate(edit(tomllib.loads(read_bytes(path).decode("utf-8-sig"))))
+        return model.model_validate(edit(tomllib.loads(prepare(read_bytes(path).decode("utf-8-sig")))))
     except UnicodeDecodeError as error:
         raise UserError(f"{path}: not UTF-8 text (byte {error.start})") from error
     except tomllib.TOMLDecodeError as error:

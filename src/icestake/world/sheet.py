@@ -4,6 +4,7 @@ The header is the first line that names the required columns, whatever their let
 semicolon and tab separates them. Lines above it and blank rows are skipped. A table has one decimal mark.
 """
 
+import codecs
 import csv
 import io
 import re
@@ -131,6 +132,24 @@ def read_sheet(path: Path, required: Sequence[str], optional: Sequence[str] = ()
     cells = {name: [row[place] for row in rows] for name, place in places.items()}
     ignored = [name for name in map(_column_name, header) if name not in places]
     return Sheet(path, separator, lines, {name: [""] * len(rows) for name in (*optional, *exact)} | cells, ignored)
+
+
+def with_column(path: Path, required: Sequence[str], name: str, cells: Sequence[str]) -> bytes:
+    """A table that `read_sheet` takes, with this column filled in or added. Every other cell stays as it is."""
+    stream = io.StringIO(_read_text(path), newline="")
+    skipped, separator = _find_header(path, stream, required)
+    stream.seek(0)
+    (out := io.StringIO(newline="")).writelines(islice(stream, skipped))
+    table = list(csv.reader(stream, delimiter=separator))
+    header, *rows = (row for row in table if "".join(row).strip())
+    names = [*map(_column_name, header), name]
+    place = names.index(name)
+    layout = " " * (len(header) > 1 and all(cell != cell.strip() for cell in header[1:]))
+    for row, cell in zip((header, *rows), (name, *cells), strict=True):
+        row.extend([""] * (place + 1 - len(row)))
+        row[place] = layout + cell
+    csv.writer(out, delimiter=separator).writerows(table)
+    return out.getvalue().encode("utf-8-sig" if path.read_bytes().startswith(codecs.BOM_UTF8) else "utf-8")
 
 
 def _read_text(path: Path) -> str:

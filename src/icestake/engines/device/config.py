@@ -13,6 +13,7 @@ import numpy as np
 import tomli_w
 from pydantic import Field, field_validator, model_validator
 
+from icestake.engines.device.later_keys import shown
 from icestake.engines.device.mark import MarkTable
 from icestake.engines.secret import LEAST_BYTES, SIGNATURE_BYTES, read_secret
 from icestake.errors import UserError
@@ -200,7 +201,7 @@ def load_config(path: Path, changes: Mapping[str, Any] = {}, model: type[StakeFi
         stated.append(isinstance(radio := document.get("radio"), dict) and "collisions" in radio)
         return document
 
-    return config_of(read_document(path, model, changed), path)._replace(states_collisions=all(stated))
+    return config_of(read_document(path, model, changed, shown), path)._replace(states_collisions=all(stated))
 
 
 def config_of(file: StakeFile, path: Path) -> Config:
