@@ -11,9 +11,11 @@ from benchmarks.cluster.wire import Wire
 from icestake.engines.host.addresses import Address
 from icestake.engines.host.control.membership import Membership
 from icestake.engines.host.control.takeover import Takeovers
+from icestake.engines.host.control.verdict import Verdict
 from icestake.engines.host.idempotency.quorum import Keys
 from icestake.engines.host.idempotency.store import Places, Row
 from icestake.engines.host.replication.catch_up import CatchUp
+from icestake.engines.host.replication.debt import Debt
 from icestake.engines.host.replication.replica import Mirror
 from icestake.engines.host.transport.lease import Lease
 from icestake.engines.host.transport.majority import Majority, State
@@ -119,14 +121,17 @@ class Host:
         self._note_drops(disk)
         self._remember(self.mirror.logged())
         self.mirror.on_copy = self._remember
-        self.membership = Membership(network, self.majority, self.keys, self.mirror.has_spread)
+        self.verdict = Verdict(network, self.majority)
+        self.membership = Membership(network, self.majority, self.verdict, self.keys, self.mirror.has_spread)
         self.lease = self.takeovers = None
         if machine.has_spares:
             had_own_disk, is_new = self.keys.had_own_disk, not machine.has_run
             self.lease = Lease(network, self.majority, had_own_disk, platform.clock, disk.lease_memory, is_new)
             self.keys.may_recall = lambda: self.lease.is_sure
-            self.takeovers = Takeovers(network, self.majority, self.lease, lambda: True)
-            self._is_refilling = not self.keys.had_own_disk and machine.has_run
+            self.takeovers = Takeovers(network, self.majority, self.verdict, self.lease, lambda: True)
+            self._debt = Debt(disk.folder, disk.folder)
+            if not self.keys.had_own_disk and machine.has_run:
+                self._debt.incur()
             self._tell_state()
 
     def acknowledge(self, reading: Reading) -> None:
@@ -138,6 +143,7 @@ class Host:
         self.mirror.work()
         self.catch_up.work()
         self.keys.work()
+        self.verdict.work()
         if self.takeovers:
             self.takeovers.work()
             self._tell_state()
@@ -154,8 +160,9 @@ class Host:
         return self.lease.is_in_touch(since_s) if self.lease else self.majority.is_held(since_s)
 
     def _tell_state(self) -> None:
-        self._is_refilling &= bool(self.catch_up.awaited & self.mirror.usual_keepers())
-        self.majority.state = self.takeovers.state | State.REFILLING * self._is_refilling
+        if self._debt.is_owed and not self.catch_up.awaited & self.mirror.usual_keepers():
+            self._debt.settle()
+        self.majority.state = self.takeovers.state | State.REFILLING * self._debt.is_owed
 
     def _remember(self, acks: Iterable[Ack]) -> None:
         self.keys.remember((each.key, each.range_m) for _, _, each in acks if each.key)

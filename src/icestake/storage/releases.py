@@ -2,6 +2,7 @@
 
 import json
 from contextlib import suppress
+from itertools import chain
 from pathlib import Path
 from typing import NamedTuple
 
@@ -35,6 +36,14 @@ def save_releases(run: Path, releases: Releases) -> None:
     with suppress(OSError):
         (run / f".{FILE}").write_text(json.dumps(places))
         (run / f".{FILE}").replace(run / FILE)
+
+
+def holes(spans: list[Span], end: int) -> list[Span]:
+    """What lies before `end` and in none of the spans."""
+    edges = [0, *chain.from_iterable(joined(spans)), end]
+    return [
+        (start, min(stop, end)) for start, stop in zip(edges[::2], edges[1::2], strict=True) if start < min(stop, end)
+    ]
 
 
 def joined(spans: list[Span]) -> list[Span]:

@@ -141,7 +141,7 @@ class Supervisor:
                 self.acks.copy_by(self._streams)
             self.desk = ControlServer(self._share, self.loop, network, self.acks, self._disks, self._send)
             stack.enter_context(closing(self.desk))
-            self.health.lacks_readings = not self.desk.had_own_disk
+            self.health.lacks_readings = self.acks.lacks_history
             self._boot(self.acks.last_published_s)
             try:
                 self._run_steps()
@@ -208,7 +208,7 @@ class Supervisor:
     def _boot(self, last_published_s: float | None) -> None:
         self._serve_until_idle()
         self._is_warm = True
-        if self._share.scenario.hardware.power and not self.desk.had_own_disk:
+        if self._share.scenario.hardware.power and not self.acks.began_whole:
             self._await_log()
         self._await_lease()
         slot_s = step_start_s(1, self._share.scenario.round_s)
@@ -275,9 +275,9 @@ class Supervisor:
                     self._skipped_rounds = self.health.counts["skipped_rounds"]
                     self._write_health()
                     self.health.finish()
-                if not self._is_caught_up and self.acks.has_all_to_be_had(self.desk.had_own_disk):
+                if not self._is_caught_up and self.acks.has_all_to_be_had(self.acks.began_whole):
                     self._is_caught_up = True
-                    if self._share.scenario.readings is not None and not self.desk.had_own_disk:
+                    if self._share.scenario.readings is not None and not self.acks.began_whole:
                         self.acks.recall_spent()
                     for emulator in self._emulators:
                         emulator.channel.send("caught_up", self.acks.spent.rows)
@@ -288,7 +288,7 @@ class Supervisor:
                 for emulator, heard in zip(self._emulators, self.exchange.collect(), strict=True):
                     emulator.order("step", *due, heard, silent_hosts)
                 has_met_more = len(self.acks.heard) > len(self.health.heard)
-                if has_met_more or (self.health.lacks_readings and self.acks.is_refilled):
+                if has_met_more or self.health.lacks_readings != self.acks.lacks_history:
                     report_s = min(report_s, now_s + _LOOK_EVERY_S)
                 if (now_s := time.monotonic()) >= report_s:
                     report_s = now_s + _REPORT_EVERY_S
@@ -305,7 +305,7 @@ class Supervisor:
         while self._network and not self._share.has_opened():
             self._serve(_POLL_S)
         ended_s = time.monotonic()
-        while self._network and time.monotonic() - ended_s < _LINGER_S[bool(self.acks.held_back)]:
+        while self._network and time.monotonic() - ended_s < _LINGER_S[self.acks.is_awaiting]:
             self._serve(_POLL_S)
         while self.acks.is_busy:
             self._serve(_POLL_S)
@@ -356,7 +356,7 @@ class Supervisor:
         self.health.counts["acks_held_back"] = self.acks.held_back
         self.health.heard = self.acks.heard
         self.health.peers = len(self._network.watched) if self._network else 0
-        self.health.lacks_readings &= not (self.acks.is_refilled or self._first_step >= self._share.steps)
+        self.health.lacks_readings = self.acks.lacks_history
         self.health.is_short_of_keepers = self.acks.is_short_of_keepers and not self._pace.is_over
         if self._network and not self._network.is_fenced:
             self.health.address = self._network.hosts[self._share.index]

@@ -50,21 +50,21 @@ def share(tmp_path):
 
 
 @contextmanager
-def life(share, number):
+def life(share, number, disks=None):
     """Yields the acknowledgements, and a function that lets the buddy confirm them all."""
     network = SimpleNamespace(hosts=HOSTS, index=0, life=number, beat_s=1, watched=set(), handlers={}, retired=set())
     network.silent_s, network.send, network.life_of = lambda host: 0, lambda *_: None, lambda host: 1
-    network.clock = lambda: replica.time.monotonic()
+    network.clock, disks = lambda: replica.time.monotonic(), disks or share.out
 
     def confirm():
         for _ in range(40):
             acks.work()
-            for path in (share.out / "mirror").glob(f"*{ack_log.SUFFIX}"):
+            for path in (disks / "mirror").glob(f"*{ack_log.SUFFIX}"):
                 place = *map(int, path.stem.split("-")), path.stat().st_size
                 network.handlers[Kind.HAVE](1, replica.PLACE.pack(*place))
         assert not acks.held_back
 
-    with closing(Acknowledgements(share, Record(share.out), network, share.out, lambda *_: None)) as acks:
+    with closing(Acknowledgements(share, Record(share.out), network, disks, lambda *_: None)) as acks:
         yield acks, confirm
 
 
@@ -418,3 +418,49 @@ def test_a_log_that_was_rebuilt_from_the_record_gives_a_replacement_its_rows(sha
         confirm()
     old_rows, new_rows = (Record(each.out).table("acks").sort_by("t_s") for each in (share, new))
     assert len(old_rows) == 300 and new_rows == old_rows
+
+
+@pytest.mark.parametrize("lost", [None, "run", "disks"])
+def test_no_restart_makes_a_host_forget_that_it_is_owed_its_logs(share, tmp_path, monkeypatch, lost):
+    monkeypatch.setattr(catch_up, "_PATIENCE_S", 0.0)
+    share, disks = replace(share, start_at=1.0), tmp_path / "data"
+    disks.mkdir()
+    with life(share, 2, disks) as (acks, confirm):
+        acks.begin(had_own_disk=False)
+        confirm()
+    if lost:
+        shutil.rmtree(share.out / "disks" if lost == "run" else disks)
+        disks.mkdir(exist_ok=True)
+    with life(share, 3, disks) as (acks, confirm):
+        acks.begin(had_own_disk=True)  # its votes have caught up
+        confirm()
+        assert acks.is_refilling and acks.lacks_history and not (acks.began_whole or acks.has_its_log_back)
+        acks._catch_up.awaited.clear()
+        confirm()
+        assert not (acks.is_refilling or acks.lacks_history)
+    with life(share, 4, disks) as (acks, confirm):
+        acks.begin(had_own_disk=True)
+        assert acks.began_whole and not acks.is_refilling
+
+
+@pytest.mark.parametrize("first", [0, 10], ids=["whole", "its end"])
+@pytest.mark.parametrize("forgets", [False, True], ids=["stopped", "killed"])
+def test_a_gap_that_is_filled_in_a_later_life_reaches_the_record_once(share, first, forgets):
+    earlier = [Ack(60.0 * n, B, Reading(A, B, 60.0 * n, 40.0, "", 3, 20.0, 10.0)) for n in range(1, 101)]
+    entries, size = b"".join(map(ack_log.encode, earlier)), len(ack_log.encode(earlier[0]))
+    (share.out / "mirror").mkdir()
+    log, rotten = share.out / "mirror" / f"0-1{ack_log.SUFFIX}", 30 * size
+    log.write_bytes(bytes(rotten) + entries[rotten:])
+    with life(share, 2) as (_, confirm):
+        confirm()
+    assert len(Record(share.out).table("acks")) == 70
+    saved = (share.out / RELEASED_FILE).read_bytes()
+    with life(share, 3) as (acks, confirm):
+        acks._network.handlers[Kind.OFFER](1, replica.PLACE.pack(0, 1, first * size) + entries[first * size : rotten])
+        assert acks.held_back == 30 - first
+        confirm()
+    if forgets:
+        (share.out / RELEASED_FILE).write_bytes(saved)
+    with life(share, 4) as (_, confirm):
+        confirm()
+    assert sorted(Record(share.out).table("acks")["t_s"].to_pylist()) == [ack.t_s for ack in earlier[first:]]

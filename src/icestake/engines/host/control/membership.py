@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from icestake.engines.host.addresses import Address, group
 from icestake.engines.host.client import Message
 from icestake.engines.host.control.calls import Calls
+from icestake.engines.host.control.verdict import Verdict
 from icestake.engines.host.idempotency.quorum import Keys
 from icestake.engines.host.transport.majority import Majority, is_majority
 from icestake.engines.host.transport.network import Network
@@ -33,9 +34,12 @@ class _Call:
 
 
 class Membership:
-    def __init__(self, network: Network, majority: Majority, keys: Keys, has_spread: Callable[[], bool]) -> None:
+    def __init__(
+        self, network: Network, majority: Majority, verdict: Verdict, keys: Keys, has_spread: Callable[[], bool]
+    ) -> None:
         """`has_spread` says whether this host has made up the copies."""
         self._network, self._majority, self._keys, self._has_spread = network, majority, keys, has_spread
+        self._verdict = verdict
         self._calls = Calls(_MOST_CALLS, "changes of its hosts", lambda: _Call(network.clock()))
         self._settling = Rpc(network, Kind.SETTLING, self._asked)
         self._unblocking = Rpc(network, Kind.UNBLOCK, self._unblocked)
@@ -122,7 +126,7 @@ class Membership:
         silent = [host for host in others if network.silent_s(host) > min(age_s, ROLL_CALL_S)]
         for host in named | others:
             network.send(host, Kind.PING)
-        if age_s < ROLL_CALL_S or not all(map(self._majority.is_silent_to_all, named - network.retired)):
+        if age_s < ROLL_CALL_S or not named <= network.retired.union(self._verdict.gone()):
             return "the hosts are being called"
         if silent and after.view != network.view:
             return f"host {_named(silent)} does not answer either: start it, or name it too"

@@ -30,6 +30,7 @@ from icestake.engines.host.control.handheld import Visitors
 from icestake.engines.host.control.membership import Membership
 from icestake.engines.host.control.overview import Overview
 from icestake.engines.host.control.takeover import Takeovers
+from icestake.engines.host.control.verdict import Verdict
 from icestake.engines.host.disk_full import with_room
 from icestake.engines.host.idempotency.index import Meaning, meaning
 from icestake.engines.host.idempotency.quorum import Keys
@@ -120,28 +121,29 @@ class ControlServer:
             acks.depend_on(self._majority, self._is_in_touch)
         else:
             self._keys = Keys(None, places, share.is_first_launch)
-        self.had_own_disk = self._keys.had_own_disk or not share.is_rejoining
+        had_own_disk = self._keys.had_own_disk or not share.is_rejoining
         self.sharing_syncs = self._keys.sharing_syncs
-        if not self.had_own_disk:
+        if not had_own_disk:
             self._keys.remember(acks.meanings_on_disks())
         if network:
+            acks.begin(had_own_disk)
             self._keys.remember(acks.meanings())
             acks.on_copied = self._keys.remember
         self._takeovers: Takeovers | None = None
         self._overview = network and self._majority and Overview(network, self._majority, bool(share.spares))
-        if network and self._majority and share.spares:
+        self._verdict = network and self._majority and Verdict(network, self._majority)
+        if network and self._majority and self._verdict and share.spares:
             self._memory = MEMORY / f"icestake-{network.name}-{network.address}-lease"
-            lease = Lease(network, self._majority, self.had_own_disk, time.time, self._memory, share.is_first_launch)
+            lease = Lease(network, self._majority, had_own_disk, time.time, self._memory, share.is_first_launch)
             self.lease, self._keys.may_recall = lease, lambda: lease.is_sure
-            self._takeovers = Takeovers(network, self._majority, self.lease, self._is_under_way)
-        self._is_refilling = not self.had_own_disk
+            self._takeovers = Takeovers(network, self._majority, self._verdict, self.lease, self._is_under_way)
         self._tell_state()
         self.dispatch = Dispatch(
             share, network, send, lambda: not (self._closure() or acks.is_catching_up), lambda: acks.is_whole
         )
-        self._membership = (
-            network and self._majority and Membership(network, self._majority, self._keys, acks.has_spread)
-        )
+        self._membership: Membership | None = None
+        if network and self._majority and self._verdict:
+            self._membership = Membership(network, self._majority, self._verdict, self._keys, acks.has_spread)
         self.visitors = Visitors(share, send)
         self._token, name = secrets.token_hex(16), f"icestake-{secrets.token_hex(8)}"
         self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
@@ -205,6 +207,8 @@ class ControlServer:
     def work(self) -> None:
         """Answers the submissions that are now in the record. Call it once the record is synced."""
         self._keys.work()
+        if self._verdict:
+            self._verdict.work()
         if self._takeovers:
             self._takeovers.work()
         if self._majority and self._overview:
@@ -233,12 +237,11 @@ class ControlServer:
 
     def _tell_state(self) -> None:
         if self._majority:
-            self._is_refilling = self._is_refilling and not self._acks.is_refilled
             self._majority.state = (
                 State.STARTING * (bool(self.closed_because) and not self.is_over)
                 | State.LATE * self.is_late
                 | State.SHORT * self._acks.is_short_of_keepers
-                | State.REFILLING * self._is_refilling
+                | State.REFILLING * self._acks.is_refilling
                 | State.LEARNING * self._keys.is_learning
                 | State.BLOCKED * self._keys.is_blocked
                 | (self._takeovers.state if self._takeovers else 0)

@@ -8,6 +8,7 @@ Nor do they gather all hosts in one rack, where later readings would outlive no 
 
 import logging
 import math
+from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 from typing import NamedTuple
@@ -15,6 +16,7 @@ from typing import NamedTuple
 import numpy as np
 
 from icestake.engines.host.addresses import Address, group
+from icestake.engines.host.control.verdict import DEAD_S, Verdict
 from icestake.engines.host.transport.lease import Lease
 from icestake.engines.host.transport.majority import Majority, State, is_majority
 from icestake.engines.host.transport.network import Network
@@ -25,8 +27,6 @@ from icestake.errors import UserError
 
 log = logging.getLogger(__name__)
 
-DEAD_S = 10.0  # a host that is run again at once on its own disk is back in less
-_TOGETHER_S = 2.0  # hosts that fell silent within this are replaced in one change
 _READY_S = 5 * OFFER_EVERY_S
 _LOOK_EVERY_S = 0.2
 _MOST_SPARES = 4096
@@ -38,9 +38,12 @@ class _Spare(NamedTuple):
 
 
 class Takeovers:
-    def __init__(self, network: Network, majority: Majority, lease: Lease, is_open: Callable[[], bool]) -> None:
+    def __init__(
+        self, network: Network, majority: Majority, verdict: Verdict, lease: Lease, is_open: Callable[[], bool]
+    ) -> None:
         """No host counts as silent while the run is not open."""
         self._network, self._majority, self._lease, self._is_open = network, majority, lease, is_open
+        self._verdict = verdict
         self._spares: dict[Address, _Spare] = {}
         self._watching_s, self._due_s, self._chooser = network.clock(), -math.inf, 0
         self._is_wary = False
@@ -76,36 +79,44 @@ class Takeovers:
             self._take_over()
 
     def _take_over(self) -> None:
-        """A silence counts only as far as word of most machines has come since, so this host's own proves nothing."""
-        network, majority = self._network, self._majority
-        silent_s = self._lease.word_s - np.maximum(majority.last_s, self._watching_s)
-        silent_s[[network.index, *network.retired]] = 0
-        if silent_s.max() < DEAD_S or not majority.has_outwaited:
+        """A silence counts only as far as word of most machines has come since, so this host's own proves nothing.
+
+        It is wary as soon as hosts are missing, so that `status` promises no spare that will not come.
+        """
+        network = self._network
+        if not (missing := self._verdict.missing()):
             return
-        self._is_wary = not (self._leaves_a_copy() and self._outvotes_the_retired())
-        changes, dead = [], np.flatnonzero(silent_s >= DEAD_S - _TOGETHER_S).tolist()
-        racks = {host: each.rack for host, each in enumerate(network.hosts) if host not in network.retired}
-        for host in filter(majority.is_silent_to_all, dead * (not self._is_wary)):
-            others = {rack for other, rack in racks.items() if other != host}
-            fit = [each for each in self._spares if each.rack == racks[host] or len(others | {each.rack}) > 1]
-            self._is_wary |= bool(self._spares) and not fit
-            if fit:
-                spare = min(fit, key=lambda each: (each.rack != racks[host], each))
-                racks[host] = spare.rack
-                del self._spares[spare]
-                log.warning("host %d (%s) is silent, so the spare at %s takes over", host, network.hosts[host], spare)
-                generation = network.roster.next_generation(host)
-                changes.append(Change(host, generation, False, *spare[:3], network.members.listing))
+        if not (self._leaves_a_copy(missing) and self._outvotes_the_retired()):
+            self._is_wary = True
+            return
+        self._is_wary = len(self._successors(missing)) < min(len(missing), len(self._spares))
+        changes = []
+        for host, spare in self._successors(self._verdict.gone(DEAD_S, self._watching_s, self._lease.word_s)).items():
+            del self._spares[spare]
+            log.warning("host %d (%s) is silent, so the spare at %s takes over", host, network.hosts[host], spare)
+            generation = network.roster.next_generation(host)
+            changes.append(Change(host, generation, False, *spare[:3], network.members.listing))
         network.amend(changes)
 
-    def _leaves_a_copy(self) -> bool:
+    def _successors(self, hosts: list[int]) -> dict[int, Address]:
+        network, chosen = self._network, dict[int, Address]()
+        racks = Counter(each.rack for host, each in enumerate(network.hosts) if host not in network.retired)
+        free = set(self._spares)
+        for host in hosts:
+            own = network.hosts[host].rack
+            others = racks - Counter([own])
+            if fit := [each for each in free if each.rack == own or len({*others, each.rack}) > 1]:
+                free.remove(spare := min(fit, key=lambda each: (each.rack != own, each)))
+                chosen[host], racks = spare, others + Counter([spare.rack])
+        return chosen
+
+    def _leaves_a_copy(self, silent: list[int]) -> bool:
         """Among three or four machines, a reading may have been acknowledged on two."""
         network, majority = self._network, self._majority
-        others = set(range(len(network.hosts))) - network.retired - {network.index}
-        missing = {host: network.hosts[host] for host in others if majority.age_s(host) >= majority.lease_s}
-        refilling = [host for host in others - missing.keys() if majority.states[host] & State.REFILLING]
-        refilling += [network.index] * bool(majority.state & State.REFILLING)
-        missing |= {host: network.members.former(host) for host in refilling}
+        refilling = set(np.flatnonzero(majority.states & State.REFILLING).tolist()) - network.retired - {network.index}
+        refilling |= {network.index} if majority.state & State.REFILLING else set()
+        missing = {host: network.members.former(host) for host in refilling}
+        missing |= {host: network.hosts[host] for host in silent}
         machines = group(network.hosts, network.retired)
         is_shared = len({each.name for each in network.members.listed}) < 3
         lost = len(missing if is_shared else {each.name for each in missing.values()})

@@ -15,6 +15,7 @@ from icestake.engines.host.idempotency.index import KeyIndex, Meaning, meaning
 from icestake.engines.host.quarantine import Mending, set_aside_damaged
 from icestake.engines.host.recorder import Recorder
 from icestake.engines.host.replication.catch_up import CatchUp
+from icestake.engines.host.replication.debt import Debt
 from icestake.engines.host.replication.pulse import Pulse
 from icestake.engines.host.replication.reconcile import Reconciliation, Source
 from icestake.engines.host.replication.replica import Mirror
@@ -34,7 +35,7 @@ from icestake.stake.ports import Reading
 from icestake.storage.ack_log import Ack
 from icestake.storage.copies import DISKS, LOGS
 from icestake.storage.releases import FILE as RELEASED_FILE
-from icestake.storage.releases import Releases, Span, load_releases, save_releases
+from icestake.storage.releases import Releases, Span, holes, load_releases, save_releases
 from icestake.storage.salvage import named_owner, salvage
 from icestake.storage.sqlite import SUFFIX
 
@@ -56,6 +57,8 @@ class Acknowledgements:
         self._pulse: Pulse | None = None
         self._majority: Majority | None = None
         self._born_s = share.now_s()
+        self._debt = Debt(share.out / DISKS, disks)
+        self.began_whole = not self._debt.is_owed  # on the logs that its last life left, and that one lacked none
         self._notes: list[Ack] = []  # of the gaps that the reconciliation in progress makes up for
         self._submitted: dict[Reading, Span | None] = {}  # in this life, with their places in the log until confirmed
         self.on_submitted: Callable[[Reading, Meaning], None] = lambda *_: None  # when either end first acknowledges it
@@ -73,7 +76,8 @@ class Acknowledgements:
         if was_damaged or torn or self._rows < self._saved.rows:
             self._saved = Releases({}, {}, 0)
             (share.out / RELEASED_FILE).unlink(missing_ok=True)
-        self._recall(earlier, whole=bool(network) and not self._saved.ends)
+        has_holes = any(holes(self._saved.recorded[name], end) for name, end in self._saved.ends.items())
+        self._recall(earlier, whole=bool(network) and (has_holes or not self._saved.ends))
         self._mirror = network and Mirror(
             network,
             disks / LOGS,
@@ -104,9 +108,30 @@ class Acknowledgements:
             self._record_faults()
         self._saved_s = time.monotonic()
 
+    def begin(self, had_own_disk: bool) -> None:
+        """Before this life tells another host anything. One that begins after the run's end has no map to guard."""
+        self.began_whole &= had_own_disk
+        if not self.began_whole and self._born_s < self._share.scenario.duration_s:
+            self._debt.incur()
+
+    @property
+    def is_refilling(self) -> bool:
+        """Whether this life or an earlier one began without its logs, and they are not back yet."""
+        return self._debt.is_owed
+
+    @property
+    def lacks_history(self) -> bool:
+        """Whether its folder may lack something that closes ground."""
+        return self._debt.is_owed
+
     @property
     def held_back(self) -> int:
         return self._mirror.held_back if self._mirror else 0
+
+    @property
+    def is_awaiting(self) -> bool:
+        """Whether it needs more of other hosts."""
+        return self.is_refilling or bool(self.held_back)
 
     @property
     def is_busy(self) -> bool:
@@ -133,7 +158,7 @@ class Acknowledgements:
         return is_here and self._stakes.has_queued_all
 
     @property
-    def is_refilled(self) -> bool:
+    def _is_refilled(self) -> bool:
         """Whether its usual keepers have given back all that they have. Either may have lost its own disk."""
         if not (self._mirror and self._catch_up):
             return True
@@ -245,6 +270,8 @@ class Acknowledgements:
         if self._catch_up:
             self._catch_up.work()
         self._commit()
+        if self._debt.is_owed and self._is_refilled:
+            self._debt.settle()
         if self._mending.lost and self._reconciliation.is_done and not (self._mirror and self._mirror.owes_earlier):
             self._mending.settle()
         if time.monotonic() - self._saved_s >= _SAVE_EVERY_S:

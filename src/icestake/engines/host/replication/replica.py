@@ -41,7 +41,7 @@ from icestake.engines.host.transport.packets import Kind
 from icestake.engines.host.transport.rpc import Call, Reply, Rpc
 from icestake.storage import ack_log
 from icestake.storage.ack_log import Ack, AckLog, OwnLog
-from icestake.storage.releases import Name, Span, joined
+from icestake.storage.releases import Name, Span, holes, joined
 
 log = logging.getLogger(__name__)
 
@@ -100,7 +100,8 @@ class Mirror:
         """
         self._may_restore = may_restore
         self.released = released or {}
-        self.recorded: dict[Name, list[Span]] = {}  # what it has got, which leaves out the gaps that were passed over
+        # What it has got, which leaves out the gaps that were passed over.
+        self.recorded: dict[Name, list[Span]] = {name: [(0, end)] for name, end in self.released.items()}
         self._clock, self._random = clock or time.monotonic, random.Random(network.life)
         self.on_copy: Callable[[Sequence[Ack]], None] = lambda _: None  # gets all that other machines give it
         self.on_own_signs: Callable[[Sequence[Ack]], None] = lambda _: None  # as they come back
@@ -128,7 +129,6 @@ class Mirror:
         self._lent: Counter[Name] = Counter()  # to readers that are not done with them
         self._taking: set[int] = set()  # the machines to which this turn had logs to offer
         self._behind: set[int] = set()  # the machines that lacked some of what this turn had to offer
-        self._passed_over: list[tuple[Name, range]] = []  # gaps whose entries were not released in their turn
         self._looks = self._read_through()
         self._is_failing = False
         # From where each earlier life's log has yet to go back to the stakes.
@@ -152,7 +152,7 @@ class Mirror:
 
     @property
     def held_back(self) -> int:
-        return sum(len(acks) for held, start in self._unreleased() for _, acks in held.pieces(start))
+        return sum(len(acks) for held, start, stop in self._unrecorded() for _, acks in held.pieces(start, stop))
 
     @property
     def unreleased_since_s(self) -> float:
@@ -183,7 +183,7 @@ class Mirror:
     @property
     def owes_earlier(self) -> bool:
         """Whether some of those are yet to be released."""
-        return any(held is not self._own for held, _ in self._unreleased())
+        return any(held is not self._own for held, *_ in self._unrecorded())
 
     @property
     def needs_copies(self) -> bool:
@@ -440,6 +440,18 @@ class Mirror:
         )
         return [(held, start) for held, start in own if start < held.size]
 
+    def _passed_over(self) -> list[tuple[AckLog, int, int]]:
+        """The spans of this host's logs that were gaps when their turn came, and have been filled since."""
+        return [
+            (held, *span)
+            for name, end in self.released.items()
+            if (spans := self.recorded.get(name, [])) != [(0, end)] and (held := self._logs.get(name))
+            for span in holes([*spans, *held.gaps.items()], min(end, held.size))
+        ]
+
+    def _unrecorded(self) -> list[tuple[AckLog, int, int]]:
+        return self._passed_over() + [(held, start, held.size) for held, start in self._unreleased()]
+
     def _release_what_is_kept(self) -> None:
         """Other buddies than the usual may have been chosen behind a cut, so they need later word of most machines."""
         keepers, buddies = self._keepers_of(self._network.index), self._settled_keepers(self._network.index)
@@ -465,13 +477,12 @@ class Mirror:
                 self.recorded[name] = joined([*self.recorded.get(name, ()), (start, end)])
             return end
 
-        rests = ((name, range(release(name, span.start, span.stop), span.stop)) for name, span in self._passed_over)
-        self._passed_over = [(name, span) for name, span in rests if span]
+        for held, start, stop in self._passed_over():
+            release((held.host, held.life), start, stop)
         for held, start in self._unreleased():
             name = held.host, held.life
             self.released[name] = release(name, start, held.size)
             if (end := held.gap_end(start)) and all(copy.held >= end for copy in copies(name)):
-                self._passed_over.append((name, range(start, end)))
                 self.released[name] = end
 
     def _needed(self) -> set[int]:

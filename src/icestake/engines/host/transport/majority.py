@@ -116,9 +116,10 @@ class Majority:
         """Whether any host has heard it within the lease, though this one may be too busy to."""
         return self._network.clock() - float(self._word_of_s[host]) < self.lease_s
 
-    def is_silent_to_all(self, host: int) -> bool:
-        """Whether word of it would have come by now, if any host that this one reaches had heard it."""
-        return self.has_outwaited and self.age_s(host) >= self.lease_s
+    def heard_s(self) -> np.ndarray:
+        """`last_s`, with the moves of the newest roster."""
+        self._follow_roster()
+        return self.last_s
 
     @property
     def has_outwaited(self) -> bool:
