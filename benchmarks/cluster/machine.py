@@ -117,6 +117,7 @@ class Host:
         self.majority, places = Majority(network), Places(disk.folder, None, disk.memory)
         self.mirror.is_in_touch, self.mirror.is_alive = self._is_in_touch, self.majority.is_alive
         self.keys = Keys(network, places, not machine.has_run, platform.clock, self._is_in_touch)
+        self.keys.is_alive = self.majority.is_alive
         self._note_winners(disk)
         self._note_drops(disk)
         self._remember(self.mirror.logged())

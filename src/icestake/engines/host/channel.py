@@ -10,6 +10,7 @@ from typing import Any
 
 _LENGTH = struct.Struct("<I")
 _READ_BYTES = 1 << 16
+TURN_S = 0.01  # a handler that serves requests makes way for the others after this long
 
 
 def encode(message: object) -> bytes:
@@ -48,6 +49,7 @@ class Loop:
     def __init__(self) -> None:
         self.epoll = select.epoll()
         self._handlers: dict[int, Callable[[int], None]] = {}
+        self._unfinished: dict[int, int] = {}
 
     def watch(self, fd: int, handler: Callable[[int], None]) -> None:
         self._handlers[fd] = handler
@@ -57,8 +59,14 @@ class Loop:
         del self._handlers[fd]
         self.epoll.unregister(fd)
 
+    def resume(self, fd: int) -> None:
+        """The next `poll` calls this file's handler without waiting, since it has work left."""
+        self._unfinished[fd] = select.EPOLLIN
+
     def poll(self, timeout_s: float) -> None:
-        for fd, events in self.epoll.poll(max(timeout_s, 0.0)):
+        ready, self._unfinished = self._unfinished, {}
+        ready.update(self.epoll.poll(0.0 if ready else max(timeout_s, 0.0)))
+        for fd, events in ready.items():
             if handler := self._handlers.get(fd):
                 handler(events)
 

@@ -104,7 +104,7 @@ def hosts(run: Path | str, timeout_s: float | None = None) -> Message:
 
 def packed(message: Message) -> Message:
     """So that a table of thousands of hosts fits a reply."""
-    return {"packed": base64.b64encode(zlib.compress(json.dumps(message).encode())).decode()}
+    return {"packed": base64.b64encode(zlib.compress(json.dumps(message).encode(), 1)).decode()}
 
 
 def may_answer(run: Path) -> bool:

@@ -1,9 +1,11 @@
+import json
 import os
 import resource
 import socket
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from functools import partial
+from itertools import count
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -11,6 +13,7 @@ import pytest
 
 from icestake.engines.host import client
 from icestake.engines.host.channel import Loop
+from icestake.engines.host.control import server
 from icestake.engines.host.control.admission import RATE, Admission, Pauses
 from icestake.engines.host.control.server import ControlServer, Request
 from icestake.engines.host.share import Share
@@ -141,3 +144,21 @@ def test_asks_that_a_relay_holds_back_hold_back_no_submission_and_nothing_for_an
     pauses.heed(3, 0.8)
     calls = [(3, "ask"), (3, "ask"), (3, "submit"), (3, "submit"), (4, "ask"), (4, "ask")]
     assert [pauses.admits(*call) for call in calls] == [True, False, True, False, True, True]
+
+
+def test_a_slow_host_serves_one_client_and_then_turns_to_its_other_work(tmp_path, monkeypatch):
+    """Each reading of the clock takes a second."""
+    share, ticks = Share(make(tmp_path, line(2)), tmp_path), count()
+    with (
+        closing(Loop()) as loop,
+        closing(ControlServer(share, loop, None, SimpleNamespace(), tmp_path, print)) as desk,
+        socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as end,
+    ):
+        end.bind("")
+        desk._reply_here = replies = Mock()
+        for _ in range(5):
+            end.sendto(json.dumps({"verb": "hosts", "token": desk._token}).encode(), desk._socket.getsockname())
+        monkeypatch.setattr(server, "time", SimpleNamespace(monotonic=ticks.__next__))
+        for turns in range(1, 6):
+            loop.poll(0.0)
+            assert replies.call_count == turns

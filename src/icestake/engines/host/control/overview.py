@@ -13,6 +13,7 @@ log = logging.getLogger(__name__)
 
 _LEAST_SILENCE_S = 5.0
 _LOOK_EVERY_S = 1.0
+_KEPT_S = 0.001  # for each host in it, a report is given again for this long, so that it costs the same at any size
 _TROUBLES = {  # the first that a host has gives its state
     State.STARTING: ("starting", "starting"),
     State.STOPPED: ("waiting", "stakes_stopped"),
@@ -30,6 +31,8 @@ class Overview:
         self._silence_s = max(majority.lease_s, _LEAST_SILENCE_S)
         self._listening_s = self._awake_s = self._looked_s = network.clock()
         self._named: set[int] = set()
+        self._report: Message = {}
+        self._reported_s, self._members = -math.inf, network.members
 
     def work(self, is_running: bool) -> None:
         if (now_s := self._network.clock()) - self._looked_s < _LOOK_EVERY_S:
@@ -45,22 +48,29 @@ class Overview:
         self._named = dead
 
     def report(self) -> Message:
+        network = self._network
+        if network.clock() >= self._reported_s + _KEPT_S * len(network.hosts) or self._members is not network.members:
+            self._report, self._members, self._reported_s = self._new_report(), network.members, network.clock()
+        return self._report
+
+    def _new_report(self) -> Message:
         network, majority, now_s = self._network, self._majority, self._network.clock()
         self._is_running_again(now_s)
         ages_s, states, are_dead = now_s - majority.last_s, majority.states.copy(), self._are_dead()
         ages_s[network.index], states[network.index] = 0.0, majority.state
         hosts, are_heard = [], ages_s < self._silence_s
-        for host, address in enumerate(network.hosts):
-            troubles = [names for flag, names in _TROUBLES.items() if states[host] & flag and are_heard[host]]
-            state = troubles[0][0] if troubles else "running" if are_heard[host] else "unknown"
+        columns = states.tolist(), ages_s.round(1).tolist(), are_heard.tolist(), are_dead.tolist()
+        for host, (address, bits, age_s, is_heard, is_dead) in enumerate(zip(network.hosts, *columns, strict=True)):
+            troubles = [names for flag, names in _TROUBLES.items() if bits & flag] if bits and is_heard else []
+            state = troubles[0][0] if troubles else "running" if is_heard else "unknown"
             hosts.append(
                 {
                     "host": host,
                     "address": str(address),
                     "rack": address.rack,
-                    "state": "retired" if host in network.retired else "dead" if are_dead[host] else state,
+                    "state": "retired" if host in network.retired else "dead" if is_dead else state,
                     "troubles": [name for _, name in troubles if host not in network.retired],
-                    "heard_s": round(float(ages_s[host]), 1) if math.isfinite(ages_s[host]) else None,
+                    "heard_s": age_s if math.isfinite(age_s) else None,
                     "is_replaced": address[:2] != network.members.listed[host][:2],
                 }
             )

@@ -22,7 +22,7 @@ from typing import Any, NamedTuple
 
 from icestake.engines.host import client, witness
 from icestake.engines.host.addresses import parse_address
-from icestake.engines.host.channel import Loop
+from icestake.engines.host.channel import TURN_S, Loop
 from icestake.engines.host.client import Message
 from icestake.engines.host.control.admission import LATE, Admission, Pauses
 from icestake.engines.host.control.collect import Dispatch
@@ -118,6 +118,7 @@ class ControlServer:
         places = _places(share, network, disks)
         if network and self._majority:
             self._keys = Keys(network, places, share.is_first_launch, network.clock, self._is_in_touch)
+            self._keys.is_alive = self._majority.is_alive
             acks.depend_on(self._majority, self._is_in_touch)
         else:
             self._keys = Keys(None, places, share.is_first_launch)
@@ -276,7 +277,10 @@ class ControlServer:
         return self._share.age_s(t_s) > max(STALE_ROUNDS * self._share.round_wall_s, _STALE_S)
 
     def _read(self, _: int) -> None:
-        for _ in range(_READS_AT_ONCE):
+        until_s = time.monotonic() + TURN_S
+        for number in range(_READS_AT_ONCE):
+            if number and time.monotonic() >= until_s:
+                return
             try:
                 datagram, source = self._socket.recvfrom(client.DATAGRAM_BYTES)
             except OSError:

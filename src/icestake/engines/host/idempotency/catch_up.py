@@ -2,8 +2,11 @@
 
 It asks its partners for their winners, a page at a time, and goes on asking those that do not answer, or that may have
 lacked some. If they have all answered and that is not enough, it asks every host.
+All hosts do that after a power cut, and so wait for the same few. It asks none of the rest that gossip calls silent,
+and backs off from one that does not answer until all that may be asking it leave it time to.
 """
 
+import math
 import struct
 from collections import deque
 from collections.abc import Callable, Collection
@@ -20,6 +23,7 @@ _WINNER = struct.Struct("<16s16s")  # digests of a key and its reading
 PAGE = (BODY_BYTES - _PLACE.size) // _WINNER.size
 START, END = bytes(16), b"\xff" * 16
 _AT_ONCE, _EVERY_S = 16, 0.5
+_REPEATS_A_SECOND = 50  # that one host gets in the end, from all who wait for it
 _ALL_SEATS = 0xFF
 LOST = 0x80  # beside the seats: the giver has lost its votes, and has yet to make them up
 
@@ -46,6 +50,9 @@ class Home(Protocol):
     @property
     def is_caught_up(self) -> bool: ...
 
+    @property
+    def is_alive(self) -> Callable[[int], bool]: ...
+
     def meet(self, host: int, life: Life) -> bool: ...
 
     def winners_for(self, host: int, after: bytes) -> Page | None: ...
@@ -61,6 +68,8 @@ class _Giver:
     lacking_seats: int = _ALL_SEATS  # those that were blank in every pass that has ended
     vouches: bool = False  # for this host's chain of lives
     life: int | None = None  # that was last asked; 0 if none was known
+    asked_s: float = -math.inf
+    pause_s: float = 0.0  # between questions. It doubles with each that is not answered
 
 
 class Recall:
@@ -96,12 +105,13 @@ class Recall:
             if is_behind and not self._is_wide and self._unheard.isdisjoint(self._partners):
                 self._is_wide, self._turns = True, deque(self._givers)
             self._turns = deque(host for host in self._turns if self._is_needed(host, is_behind))
-            for _ in range(min(_AT_ONCE, len(self._turns))):
-                self._ask_next()
+            self._ask_next(_AT_ONCE, len(self._turns))
             for host in self._strangers.difference(self._turns):
-                self._ask(host)
+                if self._is_due(host):
+                    self._ask(host)
             for host in self._turns:
                 if self._givers[host].life not in (None, self._network.life_of(host)):  # so it took no question
+                    self._givers[host].pause_s = 0.0
                     self._ask(host)
 
     def _is_needed(self, host: int, is_behind: bool) -> bool:
@@ -109,13 +119,26 @@ class Recall:
         reasons = host in self._partners, host in self._unheard
         return any(reasons) if is_behind else all(reasons)
 
-    def _ask_next(self) -> None:
-        self._ask(self._turns[0])
-        self._turns.rotate(-1)
+    def _is_due(self, host: int) -> bool:
+        """`work` may come a little early for a pause that is a multiple of its own."""
+        giver = self._givers[host]
+        is_rested = self._clock() - giver.asked_s > giver.pause_s - _EVERY_S / 2
+        return is_rested and (host in self._partners or self._home.is_alive(host))
+
+    def _ask_next(self, count: int, among: int) -> None:
+        for _ in range(among):
+            host = self._turns[0]
+            self._turns.rotate(-1)
+            if self._is_due(host) and (host in self._partners or host in self._unheard):
+                self._ask(host)
+                if not (count := count - 1):
+                    return
 
     def _ask(self, host: int) -> None:
-        self._givers[host].life = self._network.life_of(host)
-        self._network.send(host, Kind.RECALL, _ASKING.pack(self._givers[host].after, *self._home.life))
+        giver, askers = self._givers[host], self._partners if host in self._partners else self._givers
+        giver.life, giver.asked_s = self._network.life_of(host), self._clock()
+        giver.pause_s = max(min(2 * giver.pause_s, len(askers) / _REPEATS_A_SECOND), _EVERY_S)
+        self._network.send(host, Kind.RECALL, _ASKING.pack(giver.after, *self._home.life))
 
     def _meet(self, host: int, life: Life) -> bool:
         """A host whose chain it cannot vouch for is asked again, until that one has caught up."""
@@ -136,6 +159,7 @@ class Recall:
         after, last, blank_seats, is_known, *life = _PLACE.unpack_from(body)
         self._meet(host, Life(*life))
         giver = self._givers[host]
+        giver.pause_s = min(giver.pause_s, _EVERY_S / 2)
         if giver.after != after or not self._home.learn(list(_WINNER.iter_unpack(body[_PLACE.size :]))):
             return
         giver.vouches |= is_known
@@ -150,4 +174,4 @@ class Recall:
             self._unheard.discard(host)
             self.lost = self.lost | {host} if giver.lacking_seats & LOST else self.lost - {host}
             if host not in self._partners and len(self._turns) > _AT_ONCE:  # so the answers set the pace
-                self._ask_next()
+                self._ask_next(1, _AT_ONCE)

@@ -7,7 +7,7 @@ home each.
 """
 
 import math
-from collections.abc import Container, Sequence
+from collections.abc import Callable, Container, Sequence
 from functools import cache
 
 _MOST_HOMES, _FEW_HOMES = 5, 3
@@ -19,6 +19,17 @@ def homes(machines: Machines, key: bytes) -> list[int]:
     """One host on each of five machines, or of three, or of all if there are fewer. A host's place here is its seat."""
     turn, first = divmod(int.from_bytes(key), len(machines))
     return [hosts[turn % len(hosts)] for hosts in _copyset(machines, first)]
+
+
+def home_tests(machines: Machines) -> Callable[[int], Callable[[bytes], bool]]:
+    """For any host, a quick test of whether it is among a key's `homes`. Few keys have a copyset with its machine."""
+    count, places = len(machines), {host: place for place, hosts in enumerate(machines) for host in hosts}
+
+    def test_of(host: int) -> Callable[[bytes], bool]:
+        firsts = {(places[host] - step) % count for step in _steps(count) if host in places}
+        return lambda key: int.from_bytes(key) % count in firsts and host in homes(machines, key)
+
+    return test_of
 
 
 def copysets_of(machines: Machines, host: int) -> list[Machines]:

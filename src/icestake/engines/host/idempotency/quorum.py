@@ -28,7 +28,7 @@ from typing import NamedTuple
 
 from icestake.engines.host.addresses import group
 from icestake.engines.host.idempotency.catch_up import END, LOST, PAGE, Life, Page, Recall, Winners
-from icestake.engines.host.idempotency.homes import Machines, copysets_of, homes, lacks_most_homes
+from icestake.engines.host.idempotency.homes import Machines, copysets_of, home_tests, homes, lacks_most_homes
 from icestake.engines.host.idempotency.store import Places, Votes
 from icestake.engines.host.transport.network import Network
 from icestake.engines.host.transport.packets import Kind
@@ -88,6 +88,7 @@ class Keys:
         """
         self._network, self._clock, self._is_in_touch = network, clock, is_in_touch
         self.may_recall: Callable[[], bool] = lambda: True  # an ousted machine lacks its successor's winners
+        self.is_alive: Callable[[int], bool] = lambda _: True  # as far as gossip tells
         self._is_new = is_new and not (network and network.retired)
         self._index, self._machines = (network.index, group(network.hosts, network.retired)) if network else (0, [[0]])
         self._claims: dict[tuple[bytes, bytes], _Claim] = {}
@@ -102,7 +103,7 @@ class Keys:
         self._blocked_s = math.inf  # since when
         self._judged: tuple[frozenset[int], bool] | None = None  # `_lacks_earlier_homes`, for these lost hosts
         self._accepts_until_s = self._reseal_due_s = -math.inf
-        self._copysets = copysets_of(self._machines, self._index)
+        self._copysets, self._is_home_of = copysets_of(self._machines, self._index), home_tests(self._machines)
         self._recall = network and self._new_recall(network)
         if network:
             network.handlers |= {Kind.CLAIM: self._claimed, Kind.VOTE: self._voted}
@@ -214,7 +215,8 @@ class Keys:
         with self._votes.reading() as opened:
             query = "SELECT key, reading FROM votes WHERE has_won AND key > ? ORDER BY key LIMIT ?"
             page = opened().execute(query, (after, _SCANNED_AT_ONCE)).fetchall()
-            wanted = [winner for winner in page if host in homes(self._machines, winner[0])]
+            is_home = self._is_home_of(host)
+            wanted = [winner for winner in page if is_home(winner[0])]
             last = wanted[PAGE - 1][0] if len(wanted) > PAGE else page[-1][0] if len(page) == _SCANNED_AT_ONCE else END
             blank = (seat for seat, copyset in enumerate(self._copysets) if not self._speaks_for(copyset))
             return Page(wanted[:PAGE], last, sum(1 << seat for seat in blank) | LOST * self._has_lost_votes)
@@ -235,7 +237,7 @@ class Keys:
         self._forget_claims()
         self._votes.fall_behind(self._network.view, self._machines)
         self._is_loss_accepted, self._accepts_until_s, self._blocked_s, self._judged = False, -math.inf, math.inf, None
-        self._copysets = copysets_of(self._machines, self._index)
+        self._copysets, self._is_home_of = copysets_of(self._machines, self._index), home_tests(self._machines)
         self._recall = self._new_recall(self._network)
 
     def _new_recall(self, network: Network) -> Recall:

@@ -4,6 +4,7 @@ No packet is taken twice. Each names the life of its receiver, and that life kee
 packet for another life is only answered with a `PONG`, from which its sender learns the present one.
 Each also names its sender's roster, and hosts that differ on that exchange theirs. A host that the roster has retired,
 or places at another address, is fenced: it takes nothing but rosters.
+Requests for work, which any number of hosts may send, wait behind all other packets. So load never keeps gossip out.
 """
 
 import logging
@@ -20,7 +21,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from icestake.engines.host.addresses import Address
-from icestake.engines.host.channel import Loop
+from icestake.engines.host.channel import TURN_S, Loop
 from icestake.engines.host.transport import packets
 from icestake.engines.host.transport.packets import Joiner, Kind, Packet
 from icestake.engines.host.transport.platform import THIS_MACHINE, Platform
@@ -59,6 +60,8 @@ _FOR_CLIENTS = (
 _GOSSIP = Kind.GOSSIP, Kind.RUMOURS
 _WITHIN_A_ROSTER = *_GOSSIP, Kind.CLAIM, Kind.VOTE, Kind.RECALL, Kind.WINNERS, Kind.SETTLING, Kind.UNBLOCK
 _TO_ANY_HOST = *_GOSSIP, Kind.PING, Kind.PONG  # so it is no sign of a move that the receiver has not been heard
+_REQUESTS = frozenset((Kind.REQUEST, Kind.CLAIM, Kind.RECALL))  # their senders repeat them
+_MOST_REQUESTS = 2048  # that wait for their turn; the oldest give way
 _KINDS = frozenset(Kind)
 _WINDOW = 4096  # packets by which one may be overtaken
 _TELL_EVERY_S = 0.2
@@ -133,7 +136,8 @@ class Network:
         self._unnamed: deque[tuple[float, Peer, Callable[[], None]]] = deque(maxlen=_MOST_WAITING)  # and until when
         self._look_ups: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
         self._resolvers = 0
-        self._socket = platform.listen(self.address)
+        self._requests: dict[tuple[int, int, bytes], Packet] = {}  # a repeat takes no second place
+        self._loop, self._socket = loop, platform.listen(self.address)
         loop.watch(self._socket.fileno(), self._read)
 
     @property
@@ -304,6 +308,17 @@ class Network:
             work()
 
     def _read(self, _: int) -> None:
+        self._drain()
+        until_s = self.clock() + TURN_S
+        while self._requests:
+            packet = self._requests.pop(next(iter(self._requests)))
+            if packet.life == self.life_of(packet.sender):
+                self._handle(packet)
+            if self._requests and self.clock() >= until_s:
+                self._loop.resume(self._socket.fileno())
+                return
+
+    def _drain(self) -> None:
         for _ in range(_READS_AT_ONCE):
             try:
                 datagram, source = self._socket.recvfrom(packets.PACKET_BYTES + 1)
@@ -322,12 +337,12 @@ class Network:
             if not (peer := self._peer(packet.sender)).ips:
                 self._look_up(packet.sender, peer)
             if peer.ips or packet.kind == Kind.ROSTER or packet.roster != self.members.digest:
-                self._take(packet, source, len(datagram))
+                self._take(packet, source, len(datagram), may_wait=True)
             else:
                 until_s = self.drained_s + _name_wait_s(packet)
                 self._unnamed.append((until_s, peer, partial(self._take, packet, source, len(datagram))))
 
-    def _take(self, packet: Packet, source: tuple[str, int], size_bytes: int) -> None:
+    def _take(self, packet: Packet, source: tuple[str, int], size_bytes: int, may_wait: bool = False) -> None:
         if not (self.is_fenced or packet.kind in self.handlers):  # this host is still starting
             return
         if not self._is_from(packet.sender, *source) or packet.sender in self.retired:
@@ -335,7 +350,12 @@ class Network:
         elif self._admit(packet):
             self._counts["packets_received"] += 1
             self._counts["bytes_received"] += size_bytes + _IP_UDP_BYTES
-            self._handle(packet)
+            if may_wait and packet.kind in _REQUESTS:
+                self._requests[packet.sender, packet.kind, packet.body] = packet
+                if len(self._requests) > _MOST_REQUESTS:
+                    del self._requests[next(iter(self._requests))]
+            else:
+                self._handle(packet)
 
     def _admit(self, packet: Packet) -> bool:
         host, peer = packet.sender, self._peer(packet.sender)

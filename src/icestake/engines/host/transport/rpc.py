@@ -13,6 +13,7 @@ from icestake.engines.host.transport.network import Network
 from icestake.engines.host.transport.packets import Kind
 
 _HEAD = struct.Struct("<?QQ")  # whether it is an answer, the asker's life, and the number of its call
+_BACKOFF, _MOST_PAUSE_S = 0.25, 2.0  # a host is left alone for this share of its silence
 
 Reply = Callable[[bytes], None]
 
@@ -23,14 +24,20 @@ class Call:
     def __init__(self, hosts: Iterable[int], send: Callable[[int], None], network: Network) -> None:
         self.awaited = set(hosts)
         self.on_answer: Callable[[int, bytes], None] | None = None  # by default, the host is awaited no longer
-        self._send, self._network, self._asked_s = send, network, -math.inf
+        self._send, self._network, self._begun_s = send, network, network.clock()
+        self._asked_s: dict[int, float] = {}
 
     def ask(self, every_s: float = 0.0) -> set[int]:
-        """Asks the awaited hosts again, unless it has within that time, and returns them. No retired one is awaited."""
+        """Asks the awaited hosts again, unless it has within that time, and returns them. No retired one is awaited.
+
+        That time grows while a host is silent, since it may only be overloaded. With none, a client sets the pace.
+        """
         self.awaited.difference_update(self._network.retired)
-        if self.awaited and (now_s := self._network.clock()) - self._asked_s >= every_s:
-            self._asked_s = now_s
-            for host in self.awaited:
+        now_s = self._network.clock()
+        for host in self.awaited:
+            silent_s = every_s and min(self._network.silent_s(host), now_s - self._begun_s)
+            if now_s - self._asked_s.get(host, -math.inf) >= max(every_s, min(_BACKOFF * silent_s, _MOST_PAUSE_S)):
+                self._asked_s[host] = now_s
                 self._send(host)
         return self.awaited
 
