@@ -124,10 +124,10 @@ def test_a_thousand_hosts_that_wait_for_one_ask_it_fifty_times_a_second_between_
     assert not one.recall.is_done and 1000 * one.asked_in(100) / 100 == 50
 
 
-def test_a_host_that_gossip_calls_silent_is_not_asked_for_its_winners_and_is_at_once_when_it_returns():
+def test_a_host_that_gossip_calls_silent_is_seldom_asked_for_its_winners_and_is_at_once_when_it_returns():
     one = Recalling()
     one.is_last_alive = False
-    assert one.asked_in(100) == 0
+    assert one.asked_in(50) == 3
     one.is_last_alive, one.LAST = True, None
     one.asked_in(1)
     assert one.recall.is_done

@@ -2,8 +2,8 @@
 
 It asks its partners for their winners, a page at a time, and goes on asking those that do not answer, or that may have
 lacked some. If they have all answered and that is not enough, it asks every host.
-All hosts do that after a power cut, and so wait for the same few. It asks none of the rest that gossip calls silent,
-and backs off from one that does not answer until all that may be asking it leave it time to.
+All hosts do that after a power cut, and so wait for the same few. So it backs off from one that does not answer,
+until all that may be asking it leave it time to, and that far at once from one that gossip calls silent.
 """
 
 import math
@@ -122,8 +122,12 @@ class Recall:
     def _is_due(self, host: int) -> bool:
         """`work` may come a little early for a pause that is a multiple of its own."""
         giver = self._givers[host]
-        is_rested = self._clock() - giver.asked_s > giver.pause_s - _EVERY_S / 2
-        return is_rested and (host in self._partners or self._home.is_alive(host))
+        rested_s = self._clock() - giver.asked_s + _EVERY_S / 2
+        return rested_s > giver.pause_s and (rested_s > self._longest_pause_s(host) or self._home.is_alive(host))
+
+    def _longest_pause_s(self, host: int) -> float:
+        askers = self._partners if host in self._partners else self._givers
+        return max(len(askers) / _REPEATS_A_SECOND, _EVERY_S)
 
     def _ask_next(self, count: int, among: int) -> None:
         for _ in range(among):
@@ -135,9 +139,9 @@ class Recall:
                     return
 
     def _ask(self, host: int) -> None:
-        giver, askers = self._givers[host], self._partners if host in self._partners else self._givers
+        giver = self._givers[host]
         giver.life, giver.asked_s = self._network.life_of(host), self._clock()
-        giver.pause_s = max(min(2 * giver.pause_s, len(askers) / _REPEATS_A_SECOND), _EVERY_S)
+        giver.pause_s = min(max(2 * giver.pause_s, _EVERY_S), self._longest_pause_s(host))
         self._network.send(host, Kind.RECALL, _ASKING.pack(giver.after, *self._home.life))
 
     def _meet(self, host: int, life: Life) -> bool:

@@ -350,7 +350,7 @@ class Network:
         elif self._admit(packet):
             self._counts["packets_received"] += 1
             self._counts["bytes_received"] += size_bytes + _IP_UDP_BYTES
-            if may_wait and packet.kind in _REQUESTS:
+            if may_wait and packet.kind in _REQUESTS and not self.is_fenced:
                 self._requests[packet.sender, packet.kind, packet.body] = packet
                 if len(self._requests) > _MOST_REQUESTS:
                     del self._requests[next(iter(self._requests))]
