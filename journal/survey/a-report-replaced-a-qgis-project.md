@@ -12,5 +12,6 @@ Entry: outside-30
 Empty optional tables and GDAL's own notes are not, since merely opening a file can leave those. Carrying `qgis_projects` over, as styles are, would have mended one table and left the kind.
 
 **Tests.** `test_what_another_program_keeps_in_a_geopackage_unlisted_is_not_lost`, and the test after it.
+`test_a_geopackage_that_another_program_has_open_is_not_replaced` ended by replacing just such a table, so it now expects the refusal first.
 
 **Cost.** A user who saves a project there must move it out, or choose another `--out`.

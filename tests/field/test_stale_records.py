@@ -150,6 +150,9 @@ def test_a_geopackage_that_another_program_has_open_is_not_replaced(run, tmp_pat
     with closing(sqlite3.connect(out, isolation_level=None)) as gis:
         gis.executescript("PRAGMA journal_mode=WAL; CREATE TABLE notes (text)")
         assert "has it open" in icestake("export", run, "--out", out, status=2)
+    assert "'notes'" in icestake("export", run, "--out", out, status=2)
+    with closing(sqlite3.connect(out, isolation_level=None)) as gis:
+        gis.execute("DROP TABLE notes")
     icestake("export", run, "--out", out)
 
 
