@@ -14,6 +14,7 @@ Time: TypeAlias = Span | datetime
 _UNITS_S = {"": 1, "s": 1, "m": 60, "min": 60, "h": 3600, "d": 86400}
 _SPAN = re.compile(r"\s*(\d{1,10}\.?\d*|\.\d+)\s*(s|m|min|h|d|)\s*", re.IGNORECASE)
 _DAY = re.compile(r"\d{4}-\d\d-\d\d")
+_DOTTED = re.compile(r"\d[Tt ]\d\d(:?\d\d)?[.,]\d")
 
 
 def span_s(span: Span) -> float:
@@ -51,10 +52,17 @@ def survey_s(time: Time | None, start: datetime | None, present_s: float) -> flo
 def _date(text: str) -> datetime:
     """A day alone begins at midnight UTC, as a scenario's `start` does."""
     try:
-        date = datetime.fromisoformat(text.replace(" UTC", "Z"))
+        date = iso_date(text)
     except ValueError:
         raise UserError(f"{text!r} is not a date such as 2027-07-03 or 2027-07-03T06:00+02:00") from None
     return date.replace(tzinfo=UTC) if _DAY.fullmatch(text) else date
+
+
+def iso_date(text: str) -> datetime:
+    """Raises `ValueError`, also for a time such as `09.30`, which Python would take for 09:00."""
+    if _DOTTED.search(text):
+        raise ValueError(text)
+    return datetime.fromisoformat(text.replace(" UTC", "Z"))
 
 
 def time_text(t_s: float) -> str:
@@ -72,6 +80,14 @@ def when_text(t_s: float, start: datetime | None) -> str:
     if start is None:
         return time_text(t_s)
     return local(t_s, start).isoformat(" ", "minutes").replace("+00:00", " UTC")
+
+
+def midnights_s(until_s: float, start: datetime) -> list[float]:
+    """Where `local` shows one, between the start and then. A day on which the clocks change is not 24 hours long."""
+    first, last = (local(t_s, start).toordinal() for t_s in (0, until_s))
+    days = (datetime.fromordinal(day) for day in range(first + 1, last + 1))
+    dates = (day.replace(tzinfo=start.tzinfo) if start.utcoffset() else day.astimezone() for day in days)
+    return [t_s for date in dates if (t_s := (date - start).total_seconds()) < until_s]
 
 
 def local(t_s: float, start: datetime) -> datetime:

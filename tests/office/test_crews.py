@@ -85,3 +85,9 @@ def test_a_tape_does_not_stand_in_for_a_stake_s_own_readings(desk):
         desk.take(source)
         is_unread.append(bool(News(open_run([desk.root / "office"]))._unread(200_000.0)[0]))
     assert is_unread == [True, True, False]
+
+
+def test_a_tapes_time_may_have_a_fraction_of_a_second_and_import_says_when_they_were_taken(desk):
+    (desk.root / "tape.csv").write_text("t_s,a,b,range_m\n7200.345,s0,s1,47.5\n3600.9,s0,s1,45.25\n")
+    result = desk.take("tape.csv")
+    assert result.exit_code == 0 and desk.held() == TAPED and "2 taped ranges, from " in result.output

@@ -6,10 +6,12 @@ from pathlib import Path
 
 import click
 
+from icestake.times import iso_date
+
 
 def parse_date(text: str) -> datetime:
     try:
-        time = datetime.fromisoformat(text)
+        time = iso_date(text)
     except ValueError:
         raise click.BadParameter(f"{text!r} is not a time such as 2027-07-03 or 2027-07-03T06:00Z") from None
     return time if time.tzinfo else time.replace(tzinfo=UTC)

@@ -28,6 +28,7 @@ from icestake.record.office_parts import Count, as_text, flaws_of, parsed, read_
 from icestake.stake.ledger.disk import reading_id, stem_of
 from icestake.stake.ports import DAY_S, Reading
 from icestake.stake.uplink.parcels import READINGS, RECORD
+from icestake.times import when_text
 from icestake.world.run_folder import load_run_scenario, read_run
 from icestake.world.scenario import Scenario
 
@@ -195,7 +196,8 @@ class _Import:
         else:  # an emulated survey's present is the end of its run
             latest_s = self._scenario.duration_s + DAY_S
         self.intake.add_readings(tapes := read_tapes(path, self._scenario, latest_s))
-        self.notes[f"{path} has {len(tapes):,} taped ranges."] = None
+        first, last = (when_text(end(tape.t_s for tape in tapes), start) for end in (min, max))
+        self.notes[f"{path} has {len(tapes):,} taped ranges, from {first} to {last}."] = None
         self.files += 1
 
     def _read_parcels(self, path: Path) -> None:

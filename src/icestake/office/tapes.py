@@ -25,7 +25,7 @@ def read_tapes(path: Path, scenario: Scenario, latest_s: float) -> list[Reading]
     """All or none, so that a mended table can be given again. A key is made of the values, so no repeat adds a row."""
     table, readings = read_readings(path, scenario.stakes.ids, scenario.start), []
     for line, t_s, *ends, range_m in zip(
-        table.lines, table.t_s.tolist(), table.a, table.b, table.range_m.tolist(), strict=True
+        table.lines, (table.t_s // 1).tolist(), table.a, table.b, table.range_m.tolist(), strict=True
     ):
         if not 0 <= t_s <= min(latest_s, UNIX_FROM_S):
             raise UserError(f"{path}, line {line}: t_s is {'before the survey' if t_s < 0 else 'in the future'}")

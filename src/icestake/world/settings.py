@@ -16,6 +16,7 @@ from pydantic import (
 )
 
 from icestake.stake.ports import DataSheet, GpsSheet, PowerSheet, RadioSheet, RangingSheet, TerrainSheet
+from icestake.times import iso_date
 from icestake.world.crevasses import CrevasseTable
 from icestake.world.document import Table
 from icestake.world.faults import Fault
@@ -102,7 +103,7 @@ def sheet_of(radio: Table, ranging: Table, gps: Table, terrain: Table, power: Ta
 
 def _read_start(value: Any) -> datetime:
     try:
-        start = datetime.fromisoformat(value.isoformat() if isinstance(value, date) else value)
+        start = iso_date(value.isoformat() if isinstance(value, date) else value)
     except (TypeError, ValueError):
         raise ValueError(f"{value!r} is not a date such as 2024-07-03 or 2024-07-03T09:30:00Z") from None
     return start if start.tzinfo else start.replace(tzinfo=UTC)

@@ -16,6 +16,7 @@ import numpy as np
 
 from icestake.errors import UserError
 from icestake.stake.sweep.runs import MOST_NUMBERS
+from icestake.times import iso_date
 from icestake.world.numbering import numbered
 from icestake.world.sheet import Sheet, read_sheet
 
@@ -186,7 +187,7 @@ def _unix_s(sheet: Sheet, row: int, start: datetime | None) -> float:
     """A time without a zone is in that of `start`."""
     cell = sheet.cells["t_s"][row].strip()
     try:
-        when = datetime.fromisoformat(cell.replace(" UTC", "Z").replace("/", "-"))
+        when = iso_date(cell.replace("/", "-"))
     except ValueError:
         raise sheet.refusal(row, f"t_s is {cell!r}; give seconds, or a time such as 2024-07-03T09:30:00Z") from None
     if start is None:

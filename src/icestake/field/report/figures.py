@@ -17,7 +17,7 @@ from icestake.field.report.strain import Strain, strain_rates
 from icestake.field.survey import Moment, Survey
 from icestake.field.tracks import read_tracks
 from icestake.stake.ports import DAY_S
-from icestake.times import local
+from icestake.times import midnights_s
 
 _DATE = pa.timestamp("ms", "UTC")
 _OPENING, _RATE = (
@@ -40,12 +40,9 @@ class Figures:
     @cached_property
     def days_s(self) -> np.ndarray:
         """Each local midnight of the span, or each whole day of an undated survey, and then its end."""
-        first_s, t_s = 0.0, self.moment.t_s
-        if self.survey.start:
-            start = local(0, self.survey.start)
-            first_s = (start.replace(hour=0, minute=0, second=0, microsecond=0) - start).total_seconds()
-        days_s = np.arange(first_s, t_s, DAY_S)
-        return np.append(days_s[(days_s >= self.from_s) & (days_s > 0)], t_s)
+        start, t_s = self.survey.start, self.moment.t_s
+        days_s = np.array(midnights_s(t_s, start)) if start else np.arange(DAY_S, t_s, DAY_S)
+        return np.append(days_s[days_s >= self.from_s], t_s)
 
     @cached_property
     def growth(self) -> list[Growth]:
