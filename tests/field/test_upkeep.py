@@ -3,6 +3,7 @@
 import json
 import shutil
 import tomllib
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -133,3 +134,21 @@ def test_an_office_is_told_where_a_gateway_is_missing_and_its_fleet_gets_the_fil
     assert "import with" in icestake("upkeep", office, "--fleet", fleet, status=2)
     icestake("import", office, "--scenario", fleet / "scenario.toml", "--out", office)
     assert "new-2    gateway" not in icestake("upkeep", office)
+
+
+@pytest.mark.parametrize(("written_off", "is_lifted"), [("20h", False), ("30h", True)])
+def test_a_stake_that_is_heard_after_its_write_off_counts_again_though_it_has_no_place(
+    tmp_path, written_off, is_lifted
+):
+    def published(xy, rng, t_s, sound=staged.estimates):
+        (own := sound(xy, rng, t_s)).ellipses[30, 2:4] = 900.0
+        return own
+
+    def unranged(links):
+        link = links.link_of(np.arange(len(links.t_s)))
+        return links.without((links.a[link] == 30) | (links.b[link] == 30))
+
+    with mock.patch.object(staged, "estimates", published):
+        run = dying(tmp_path, [30], lambda hour: hour < 24, means=unranged)
+    write_off(run, "S30", at=written_off)
+    assert is_clear(run, 30) == is_lifted

@@ -498,6 +498,12 @@ class Moment:
         if not (seen_s := write_offs(self.survey.inspections, self.t_s)):
             return set()
         since_s = {self.stakes.names[stake]: -math.inf for stake in self._unheard}
+        speaking = seen_s.keys() & since_s.keys() & {*self.stakes.ids}
+        for t_s in {seen_s[name] for name in speaking}:
+            then = self.survey.at(t_s)
+            for name in speaking - {*then.stakes.take(~then.vanished).ids}:
+                if seen_s[name] == t_s:  # it has been heard since
+                    del since_s[name]
         since_s |= {name: bar.since_s for name, bar in self._vanished_bars.items()}
         return {name for name, t_s in seen_s.items() if since_s.get(name, math.inf) <= t_s}
 
