@@ -19,6 +19,9 @@ KEYS_OF_0_10 = {"id", "altitude_m", "box", "round_s", "survey", "crs", "start", 
 KEYS_OF_0_10 |= {"unsigned", "devices", "radio", "ranging", "gps", "terrain", "power"}
 IDS = [f"s{number}" for number in range(9)]
 PLACE = "46.4994044", "8.0238821"
+NEW_ROW = pa.Table.from_pylist(
+    [{"id": "new", "x": 425_110.0, "y": 5_150_020.0, "z": 2900.0, "gps": False, "gateway": False, "planted_s": 0.0}]
+)
 
 
 @pytest.fixture
@@ -130,7 +133,16 @@ def test_storing_numbers_keeps_a_spreadsheets_table_with_its_notes(fleet):
 def test_upkeep_gives_an_added_stake_a_readable_file_and_the_fleets_notice(fleet):
     make_earlier(fleet, KEYS_OF_0_10 | {"number"})
     assert run("settings", fleet, "terrain.max_speed_m_per_day=20").exit_code == 0
-    row = {"id": "new", "x": 425_110.0, "y": 5_150_020.0, "z": 2900.0, "gps": False, "gateway": False, "planted_s": 0.0}
-    (path,) = add_stakes(fleet, pa.Table.from_pylist([row]))
+    (path,) = add_stakes(fleet, NEW_ROW)
     assert tomllib.loads(path.read_text()).keys() <= KEYS_OF_0_10 and load_config(path).told.number == len(IDS)
     assert [each.read_bytes() for each in path.parent.glob("notices/*")] == [next(fleet.glob("*.notice")).read_bytes()]
+
+
+def test_upkeep_adds_nothing_if_it_cannot_replace_the_manifest_and_can_be_repeated(fleet):
+    (manifest := fleet / "manifest.csv").write_text(manifest.read_text().replace(",", ";"))
+    with pytest.raises(UserError, match="no stake was added"):
+        add_stakes(fleet, NEW_ROW)
+    assert list(numbers(fleet)) == IDS and not (fleet / "new").exists()
+    manifest.rename(fleet.parent / manifest.name)
+    add_stakes(fleet, NEW_ROW)
+    assert all("new" in (fleet / name).read_text() for name in ("stakes.csv", "manifest.csv", "planting.gpx"))

@@ -34,6 +34,10 @@ def add_stakes(fleet: Path, rows: pa.Table) -> list[Path]:
     former = read_bytes(table)
     note_first_install(fleet, scenario)
     try:
+        write_waypoints(scenario, fleet)  # they come last, so learn now whether they can be replaced
+    except UserError as error:
+        raise UserError(f"no stake was added; move this file out of the fleet, and try again: {error}") from error
+    try:
         write_whole(table.with_stem(f"{table.stem}.first-{len(scenario.stakes)}"), former)
         write_whole(table, stakes_csv(_with(scenario.stakes, rows)))
         try:
