@@ -193,3 +193,31 @@ def test_a_crew_is_sent_to_batteries_that_are_flat_or_nearly(tmp_path):
         writer.energy(Accounts(HOUR_S * np.array([8, 24, 24]), np.arange(3), np.zeros(3), parts_wh), ids)
     visits = open_run(run).at().changes("1h")["visits"]
     assert [(each["cause"], each["stakes"]) for each in visits] == [("flat", ["S40"]), ("battery", ["S50"])]
+
+
+def test_a_team_is_given_every_piece_of_a_hazard_and_the_whole_length_of_a_long_one(run, tmp_path):
+    moulins = shapely.points(ORIGIN + np.array([(60, 200), (180, 200), (330, 280)]))
+    crevasse = shapely.LineString(ORIGIN + np.array([(60, 330), (330, 340)]))
+    (seen := tmp_path / "seen.geojson").write_text(
+        json.dumps(
+            {"type": "FeatureCollection", "crs": {"type": "name", "properties": {"name": "EPSG:32632"}}}
+            | {"features": [{"type": "Feature", "geometry": each.__geo_interface__} for each in (*moulins, crevasse)]}
+        )
+    )
+    record(run, place=("--area", seen))
+    said = icestake("briefing", run, "--out", tmp_path / "today", *BASE, "--for", "0")
+    known = "--to", "EPSG:32632", (420_000, 5_145_000, 430_000, 5_155_000)
+    named = said.partition(" ha at ")[2].partition(";")[0].split(" and ")
+    assert shapely.distance(moulins, shapely.MultiPoint([parse_point(each, *known) for each in named])).max() < 5
+    points = ElementTree.parse(tmp_path / "today" / "trip.gpx").getroot().findall("{*}wpt")
+    marks = [each for each in points if each.findtext("{*}name").startswith("HAZARD")]
+    places = shapely.MultiPoint([parse_point(f"{each.get('lat')}N,{each.get('lon')}E", *known) for each in marks])
+    assert len({each.findtext("{*}name") for each in marks}) == len(marks)
+    assert shapely.distance([*moulins, *shapely.points(crevasse.segmentize(5).coords)], places).max() < 30
+
+
+def test_status_at_a_time_lists_no_later_hazard_or_write_off(run):
+    record(run, at="12h")
+    icestake("writeoff", run, "--stake", "S33", "--note", NOTE, "--at", "20h")
+    lists = [json.loads(icestake("status", run, "--json", "--at", at)) for at in ("6h", "13h", "21h")]
+    assert [(len(each["hazards"]), len(each["written_off"])) for each in lists] == [(0, 0), (1, 0), (1, 1)]

@@ -136,12 +136,18 @@ def hazard_rows(moment: Moment) -> list[Data]:
     return [
         {"id": each.name, "note": each.note, "t_s": each.t_s, "seen": survey.when(each.t_s)}
         | _extent(each.area, survey)
+        | {"pieces": [place_of(piece.representative_point(), survey) for piece in polygons_of(each.area)]}
         for each in reversed(moment.seen)
     ]
 
 
+def pieces_text(row: Data) -> str:
+    """Where each separate piece of a hazard is."""
+    return " and ".join(map(place_text, row["pieces"] or [row["at"]]))
+
+
 def hazard_text(row: Data) -> str:
-    where = f"closes {row['hectares']:,.2f} ha at {place_text(row['at'])}"
+    where = f"closes {row['hectares']:,.2f} ha at {pieces_text(row)}"
     return f"{row['id']}{' (new)' * row.get('new', False)} {where}; seen {row['seen']}: {row['note']!r}"
 
 

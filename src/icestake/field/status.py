@@ -79,6 +79,11 @@ def read_status(runs: Sequence[Path], at: Time | None = None) -> Data:
     cells = zip(*(map(_finite, column[rows].tolist()) for column in columns.values()), strict=True)
     causes = _causes(run, t_s, newest, usable, silent, bool(news))[rows].tolist()
     names, budget = np.array(run.ids, object), run.scenario.hardware.radio.budget_bytes_per_hour
+
+    def is_known(since_s: float) -> bool:
+        """The newest news has all, as its map does."""
+        return at is None or asked_s >= min(since_s, end_s)
+
     inspected, recorded = read_inspections(runs), read_hazards(runs)
     return {
         "t_s": t_s,
@@ -97,7 +102,9 @@ def read_status(runs: Sequence[Path], at: Time | None = None) -> Data:
         "alarmed": names[news.alarmed(t_s)[: len(names)]].tolist() if news else [],
         "unable": names[is_unable].tolist(),
         "alarms": [alarm._asdict() for alarm in alarms],
-        "hazards": [{"id": each.name, "t_s": each.t_s, "note": each.note} for each in recorded.standing],
+        "hazards": [
+            {"id": each.name, "t_s": each.t_s, "note": each.note} for each in recorded.standing if is_known(each.t_s)
+        ],
         "damaged_hazards": [damage_text(*each) for each in recorded.damaged.items()],
         "inspections": [
             {"id": each.name, "t_s": each.t_s, "until_s": each.until_s, "note": each.note}
@@ -107,7 +114,7 @@ def read_status(runs: Sequence[Path], at: Time | None = None) -> Data:
         "written_off": [
             {"id": each.name, "t_s": each.t_s, "stakes": each.stakes, "note": each.note}
             for each in inspected
-            if each.stakes
+            if each.stakes and is_known(each.t_s)
         ],
         "budget": None
         if news

@@ -17,6 +17,7 @@ from icestake.field.handheld_map import read_handheld_map, with_bars
 from icestake.field.printed import bullets, image, refuse_other_page, table, tag, write_page
 from icestake.field.report.charts import overview
 from icestake.field.routing.trip import Stop, Trip
+from icestake.field.shapes import polygons_of
 from icestake.field.survey import Moment
 from icestake.files import make_folder
 from icestake.world.compass import compass_point
@@ -24,6 +25,7 @@ from icestake.world.run_folder import refuse_own_file
 
 PAGE, GROUND = "briefing.html", "ground.json"
 _MOST_LINES = 40  # of a part, on the page
+_MARKS_APART_M, _MOST_MARKS = 50.0, 20  # round one piece of a hazard; a receiver holds only so many waypoints
 
 
 def write_briefing(
@@ -103,6 +105,21 @@ def _remark(stop: Stop, ground: Ground) -> str:
 
 
 def _hazard_marks(moment: Moment) -> Layer:
-    columns = {"id": [f"HAZARD {each.name[:4]}" for each in moment.seen], "note": [each.note for each in moment.seen]}
-    points = np.array([each.area.representative_point() for each in moment.seen], object)
+    marks = [
+        (f"HAZARD {each.name[:4]}" + f" {number}" * (number > 1), each.note, point)
+        for each in moment.seen
+        for number, point in enumerate((at for piece in polygons_of(each.area) for at in _marks_of(piece)), 1)
+    ]
+    columns = {"id": [mark[0] for mark in marks], "note": [mark[1] for mark in marks]}
+    points = np.array([mark[2] for mark in marks], object)
     return Layer("hazards", "Point", points, pa.table(columns, pa.schema(dict.fromkeys(columns, pa.string()))))
+
+
+def _marks_of(piece: shapely.Polygon) -> list[shapely.Point]:
+    """One inside it, and if it is large, more along its edge."""
+    is_large = 2 * shapely.minimum_bounding_radius(piece) > _MARKS_APART_M
+    count = min(int(piece.exterior.length // _MARKS_APART_M) + 1, _MOST_MARKS) * is_large
+    return [
+        piece.representative_point(),
+        *(piece.exterior.interpolate(at / count, normalized=True) for at in range(count)),
+    ]

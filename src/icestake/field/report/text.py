@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from icestake.field.briefing import hazard_rows, place_of, place_text, possible_gaps
+from icestake.field.briefing import hazard_rows, pieces_text, place_of, place_text, possible_gaps
 from icestake.field.cores import on_cores
 from icestake.field.export import unmeasured_text
 from icestake.field.ground import Ground
@@ -42,7 +42,7 @@ def report_parts(figures: Figures, ground: Ground) -> Iterator[str]:
     yield bullets(_summary(figures, ground))
     yield image(charts.overview(moment, ground), "Map of stakes, crevasses and closed ground")
     if hazards := hazard_rows(moment):
-        rows = [(row["note"], row["seen"], place_text(row["at"]), row["id"]) for row in hazards]
+        rows = [(row["note"], row["seen"], pieces_text(row), row["id"]) for row in hazards]
         yield from (tag("h2", "Hazards that crews saw"), table(("Note", "Seen", "Now near", "Id"), rows))
     if growth := figures.growth:
         heads = "Crevasse", "State", "First seen", "Opening, m", "Rate, cm a day", "Length, m", "Middle"
