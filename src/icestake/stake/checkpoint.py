@@ -8,7 +8,7 @@ import math
 import struct
 import zlib
 from functools import lru_cache
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 import numpy as np
 
@@ -115,7 +115,7 @@ class KeptDispute:
 class KeptMark:
     """What a receiver's mark has shown, or has yet to. The ice may have outrun the mark by the next life."""
 
-    SLOT = Slot("mark check", "<??")
+    SLOT: Final = Slot("mark check", "<??")
 
     def __init__(self, check: MarkCheck, disk: Disk) -> None:
         self._check, self._disk, self._stored = check, disk, (False, False)

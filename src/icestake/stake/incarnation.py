@@ -105,7 +105,7 @@ class Incarnation:
         wipe = blank_s, config.just_planted or config.is_new
         past = self._failure_detector.unheard, move is not None, *wipe, anchors.frame.joined_lists
         self._mapper = Mapper(neighbours, alarms, budget, disk, model, seed, "map" not in without, *past)
-        self._mapper.is_unproven = lambda: anchors.beacons.unproven() > 0
+        self._mapper.is_unproven = anchors.beacons.has_unproven
         relay.subscribe(self._mapper.sweeper.flood, self._mapper.sweeper.hear_bookings)
         watchers = self._ranger, vigil, Pings(budget, model), self._failure_detector, self._mapper
         self._links = LinkWatch(neighbours, *watchers, clock, planner, alarms, model)

@@ -44,7 +44,7 @@ class Reception:
     ) -> None:
         self._neighbours, self._outbox, self._ledger, self._crowd = neighbours, outbox, ledger, crowd
         self._anchors, self._belief, self._censor, self._round_s = anchors, belief, censor, model.round_s
-        self._displacement, self._hears_beliefs = displacement, hears_beliefs
+        self._displacement, self._slips, self._hears_beliefs = displacement, slips, hears_beliefs
         self._earshot_m = model.sheet.radio.range_m
         self.missed: int | None = None  # the first round that some neighbour has not heard
         self._repeated, self._stride = -REPEAT_ROUNDS, Stride(model.round_s)
@@ -52,17 +52,17 @@ class Reception:
         self._early: list[tuple[Peer, int, bytes]] = []  # sections that wait for their sender's link
         self._readers: dict[int, Callable[[Peer, bytes], object]] = {
             wire.BEACONS: self._hear_beacons,
-            wire.TIE_POINT: lambda _, body: anchors.beacons.hear_tie_points(body),
-            wire.DISPUTE: lambda _, body: anchors.disputes.hear(body),
+            wire.TIE_POINT: self._hear_tie_points,
+            wire.DISPUTE: self._hear_disputes,
             wire.BASELINES: anchors.baselines.hear,
             wire.RANGES: anchors.frame.take_lists,
             wire.PATCH: anchors.frame.take_patch,
-            wire.POSE: lambda peer, body: anchors.neck.hear(peer, b"" if peer.is_severed else body),
+            wire.POSE: self._hear_pose,
             wire.HAND: anchors.hand.hear,
             wire.STRETCH: anchors.frame.stretch.hear,
             wire.MOVED: displacement.hear_warning,
             wire.ADRIFT: isolation.hear,
-            wire.SLIP: lambda _, body: slips.hear(body, neighbours.heard_s),
+            wire.SLIP: self._hear_slip,
         }
 
     def meet(self, now_s: float, messages: Sequence[wire.Message]) -> list[Peer]:
@@ -150,6 +150,18 @@ class Reception:
         if self.missed is not None and outbox.round >= self._repeated + REPEAT_ROUNDS:
             outbox.repeat_since(self.missed)
             self.missed, self._repeated = None, outbox.round
+
+    def _hear_tie_points(self, _: Peer, body: bytes) -> None:
+        self._anchors.beacons.hear_tie_points(body)
+
+    def _hear_disputes(self, _: Peer, body: bytes) -> None:
+        self._anchors.disputes.hear(body)
+
+    def _hear_pose(self, peer: Peer, body: bytes) -> None:
+        self._anchors.neck.hear(peer, b"" if peer.is_severed else body)
+
+    def _hear_slip(self, _: Peer, body: bytes) -> None:
+        self._slips.hear(body, self._neighbours.heard_s)
 
     def _hear_beacons(self, peer: Peer, body: bytes) -> None:
         """News of an anchor vouches for a place only as far as fresh ranges carry it."""

@@ -202,7 +202,7 @@ class Lag:
         neighbours, self._now_s = self._neighbours, now_s
         is_slipping = self._is_slipping = slipped_m2 > self.m2
         if neighbours.round >= self._looked + self._look_rounds:
-            self._looks[:-1], self._looks[-1], self._looked = self._looks[1:].copy(), 0.0, neighbours.round
+            self._looks[:-1], self._looks[-1], self._looked = self._looks[1:].copy(), 0.0, float(neighbours.round)
             if not is_slipping:
                 self._gained.append(0.0j)
         if is_slipping:

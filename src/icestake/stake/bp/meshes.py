@@ -119,7 +119,7 @@ class Meshes:
         if is_standing:
             outbox.reword(wire.INVITATION, None, packed.tobytes())
         else:
-            self._invited, self._wanted = now, False
+            self._invited, self._wanted = float(now), False
             outbox.post(wire.INVITATION, None, packed.tobytes(), eager=2)
             for tag in self._beacons.held:
                 outbox.repeat(wire.TIE_POINT, tag)

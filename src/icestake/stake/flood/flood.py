@@ -9,6 +9,7 @@ from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass
 from typing import Generic, NamedTuple, Protocol, TypeVar
 
+from icestake.stake.core.defaults import always
 from icestake.stake.radio.demands import Priority
 from icestake.stake.radio.outbox import Outbox
 
@@ -61,7 +62,7 @@ class _Held(Generic[_I]):
 class Flood(Generic[_I]):
     """One topic's items. Rounds are the outbox's, or else those that the relay counts."""
 
-    def __init__(self, topic: Topic, outbox: Outbox | None, is_in_scope: Callable[[_I], bool] = lambda _: True) -> None:
+    def __init__(self, topic: Topic, outbox: Outbox | None, is_in_scope: Callable[[_I], bool] = always) -> None:
         """It holds items that are out of scope too, but does not pass them on."""
         self.topic, self._outbox, self._is_in_scope = topic, outbox or Outbox(), is_in_scope
         self._is_relayed_only = not topic.sendings

@@ -281,6 +281,9 @@ class Beacons:
         """How many of the anchors that are believed no mark has proven."""
         return sum(not (each.is_proven or each.verdict.excluded) for each in self.held.values())
 
+    def has_unproven(self) -> bool:
+        return self.unproven() > 0
+
     def steady(self) -> list[Beacon]:
         """Those of them that can acquit it of a jump."""
         return [each for each in self.trusted() if not each.has_jumped]
@@ -370,7 +373,7 @@ class Beacons:
     def _show_seventh(self, record: bytes) -> None:
         """Passes on one beacon that it has no room for, from which its neighbours too learn that there are more."""
         if self._is_small and not self._knows_of_more:
-            self._knows_of_more, self._shown_tick = True, self._tick
+            self._knows_of_more, self._shown_tick = True, float(self._tick)
             self._outbox.post(wire.BEACONS, None, record, eager=1, rank=SEVENTH_RANK)
 
     def _make_room(self, tag: bytes, track: bytes, path: int, stamp: int) -> Beacon | None:

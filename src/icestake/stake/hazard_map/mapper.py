@@ -2,6 +2,8 @@
 
 import math
 from collections.abc import Callable, Sequence
+from functools import partial
+from operator import add
 
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.hazard_map import frames, word
@@ -59,7 +61,7 @@ class Mapper:
         self._amnesia = Amnesia(neighbours, disk, wiped_s, is_new)
         self.vicinity = around = Vicinity(neighbours, model, unheard, Bearings(disk, Grid(model).cell_m, was_moved))
         self._own, self._sender = Standpoint(around, model), frames.Sender(budget, model, survey)
-        suspicions = Suspicions(lambda now_s: now_s + SUSPICION_ROUNDS * model.round_s)
+        suspicions = Suspicions(partial(add, SUSPICION_ROUNDS * model.round_s))
         self._cracks = CrackWatch(neighbours, suspicions, alarms, disk, model)
         self._witness, self.spot_checks = Witness(around, disk, model.round_s), SpotChecks(neighbours, around, model)
         necks = Necks(neighbours, range_lists) if model.sheet.power else None

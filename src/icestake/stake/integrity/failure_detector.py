@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field, replace
 
 from icestake.stake.core.alarms import Alarms
+from icestake.stake.core.defaults import never
 from icestake.stake.gnss.beacons import Beacons
 from icestake.stake.ledger.disk import Disk, peer_of
 from icestake.stake.ledger.slot import Slot, store
@@ -133,7 +134,7 @@ class FailureDetector:
         self._clear_s = -math.inf  # when it last had two messages running from one peer
         self._wake_s = math.inf  # for its cases
         self.quiet: dict[int, tuple[float, float]] = {}  # by address: when each would be suspect with another, or alone
-        self.has_pulsed: Callable[[int, float], bool] = lambda *_: False  # by tag, since a time: for a handheld
+        self.has_pulsed: Callable[[int, float], bool] = never  # by tag, since a time: for a handheld
         self._is_among_strangers = True  # it has heard no neighbour of an earlier life
         self._answers = 0  # that it still owes to questions about itself
         self._has_news = False  # for the radio or the record

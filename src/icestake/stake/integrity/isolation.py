@@ -50,7 +50,7 @@ class IsolationMonitor:
         self._company_s = math.inf  # since when it has heard peers. Silence or a pause is no sign of a move
         self._is_adrift = False
         self._is_seconded = False  # a peer has waited in full. This stake may only have had the last news late
-        self._flood: Flood[Loss] = Flood(TOPIC, outbox, lambda _: self._is_adrift)
+        self._flood: Flood[Loss] = Flood(TOPIC, outbox, self._is_in_scope)
         self.wants_ranges = False  # a peer has fallen silent, and only ranging all links can show why
 
     def hear(self, _: Peer, body: bytes) -> None:
@@ -77,6 +77,9 @@ class IsolationMonitor:
         waits = (SILENT if loss.version & SEVERED else usual for loss in self._flood)
         self._is_adrift = any(now_s - news_s >= wait * absent_s for wait in waits)
         self._flood.review()
+        return self._is_adrift
+
+    def _is_in_scope(self, _: Loss) -> bool:
         return self._is_adrift
 
     def _repeat_news(self, now_s: float) -> None:

@@ -546,22 +546,22 @@ class Outbox:
             lane.owed.update([(reading, lane.owed.pop(reading)) for reading in flight.readings])
         if not is_fresh_start:
             return
-        rounds: float = next(rounds for tries, rounds in RETRY_ROUNDS if link.tries <= tries)
+        rounds = float(next(rounds for tries, rounds in RETRY_ROUNDS if link.tries <= tries))
         if is_first and not any(reading.key for reading in flight.readings):
-            rounds = PATIENT_ROUNDS
+            rounds = float(PATIENT_ROUNDS)
         is_short = size < LEAST_ROOM and link.tries <= 2 * self._means.tries
         if is_hasty or (is_short and link.is_late(now_s, self._round_s)):
-            rounds = 1  # the last few need every chance
+            rounds = 1.0  # the last few need every chance
         if lane is link.offers and SINGLE_ROUNDS[0] <= (now_s - link.single_s) / self._round_s < SINGLE_ROUNDS[1]:
-            rounds = 1
+            rounds = 1.0
         if lane is link.offers and link.silent and flight.readings[0].key:  # silent peers share one try in two rounds
             rounds = max(rounds, 2 * sum(each.silent for each in self.links.values() if each.offers.owed))
         if size > LEAST_ROOM or lane is link.repairs:  # a needless repeat would be long, so it waits for a slow answer
             rounds += min(self._crossing_s // self._round_s, SLOW_ROUNDS)
         if not self._means.shared_bps and self._need((link, lane, flight.readings), now_s):
-            rounds = 1  # each leg of a comparison may be cut short by another restart, so none waits for its answer
+            rounds = 1.0  # each leg of a comparison may be cut short by another restart, so none waits for its answer
         if self._is_hushed and self._means.is_slow and link.doubted_s > NEVER and link.tries <= 2 * self._means.tries:
-            rounds = 1  # in each of its turns
+            rounds = 1.0  # in each of its turns
         is_snubbed = link.snubs > STALLED_SNUBS and not link.is_late(now_s, self._round_s)
         lane.ride_s = self._after(now_s, max(rounds, SNUBBED_ROUNDS) if is_snubbed else rounds)
         lane.due_s = lane.ride_s if link.tries < GIVE_UP_TRIES else math.inf

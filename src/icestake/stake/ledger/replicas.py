@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterable, Set
 from functools import partial
 from itertools import chain, groupby
 
+from icestake.stake.core.defaults import never
 from icestake.stake.ledger.backlog import Load
 from icestake.stake.ledger.capacity import LEARNING_ROUNDS, REFILL_ROUNDS, Means
 from icestake.stake.ledger.disk import Entry
@@ -34,8 +35,8 @@ _Logs = dict[int, list[Entry]]  # by peer, without the collected
 
 class Copies:
     def __init__(self, own_address: int, senders: Senders, load: Load, means: Means, round_s: float, now_s: float):
-        self.hears: Callable[[int, int], bool] = lambda neighbour, other: False  # whether one is known to hear another
-        self.is_lost: Callable[[int], bool] = lambda peer: False  # by the failure detector, so it is no link's outage
+        self.hears: Callable[[int, int], bool] = never  # whether one is known to hear another
+        self.is_lost: Callable[[int], bool] = never  # by the failure detector, so it is no link's outage
         self._own, self._senders, self._load, self._means, self._round_s = own_address, senders, load, means, round_s
         self._away_s = max(AWAY_S, AWAY_ROUNDS * round_s)
         self._lately_s = max(2 * REVIEW_S, SETTLE_ROUNDS[1] * round_s)

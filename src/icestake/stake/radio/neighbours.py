@@ -312,7 +312,7 @@ class Neighbours:
     def worth_probing(self, now_s: float) -> list[Peer]:
         """The candidates that would get a place if they answered, best first."""
         unproven = (each for each in self.candidates.values() if not (each.is_proven or self.absent(each, now_s)))
-        places: float = len(self._weak_peers()) + sum(self.absent(peer, now_s) for peer in self.peers.values())
+        places = float(len(self._weak_peers()) + sum(self.absent(peer, now_s) for peer in self.peers.values()))
         chosen = []
         for each in sorted(unproven, key=_precedence):
             outranks = not self.backbone.is_listener and self.outranks(each.address, each.has_gps, each.spacing)
