@@ -5,6 +5,7 @@ import shutil
 import time
 from contextlib import ExitStack, closing
 from dataclasses import replace
+from datetime import UTC, datetime
 
 import numpy as np
 import pytest
@@ -345,6 +346,59 @@ def test_an_older_file_takes_no_listed_crevasse_away_even_after_a_restart(team):
     team.switch_on()
     assert (clear := team.live(3).clear).area and not clear.intersects(BAR)
     assert load(3500.0).contains(BAR)
+
+
+def give(team, news_s, written_s, *bars, **keys):
+    """An office's file, whose `bars` are ids of recorded hazards, or else crevasses. Returns the clear ground."""
+    seen, edition = Sighting(t_s=team.t_s, area=BAR), (news_s, written_s)
+    common = {"area": BAR, "seen": seen, "is_loaded": True, "edition": edition}
+    hazards = [Avoided(kind="hazard" if each else "crevasse", name=f"{each}: a moulin", **common) for each in bars]
+    about = {"t_s": team.t_s, "edition": edition, "designation": team.config.told.survey, "hazards": hazards}
+    blank_map("trial", team.nothing).model_copy(update=about | keys).save(team.paths["ground"])
+    return team.live(2).clear
+
+
+@pytest.mark.parametrize(("news_s", "written_s"), [(3000, 4), (2000, 9)], ids=["earlier", "by a stale copy"])
+def test_a_file_that_was_written_from_no_more_news_takes_no_bar_away(team, news_s, written_s):
+    give(team, 3000, 5, "")
+    assert not give(team, news_s, written_s).intersects(BAR) and team.warnings("older")
+    assert give(team, 3000, 6).contains(BAR)
+
+
+def test_only_its_withdrawal_ends_a_recorded_hazard(team):
+    give(team, 3000, 5, "3f9c1e07a2b4")
+    assert not give(team, 3000, 4).intersects(BAR) and team.warnings("older")
+    assert not give(team, 3900, 6).intersects(BAR) and team.warnings("lacks a recorded hazard")
+    team.switch_on()
+    assert (clear := team.live(3).clear).area and not clear.intersects(BAR)
+    assert give(team, 3900, 7, withdrawn=["3f9c1e07a2b4"]).contains(BAR)
+    assert give(team, 3000, 5, "3f9c1e07a2b4").contains(BAR)
+
+
+@pytest.mark.parametrize(
+    ("keys", "why"),
+    [
+        ({"designation": "last|2025-07-03T00:00:00+00:00|EPSG:32632"}, "another survey"),
+        ({"designation": None, "edition": None, "start": datetime(2025, 7, 3, tzinfo=UTC)}, "another survey"),
+        ({"is_simulated": True}, "simulated"),
+        ({"edition": (9 * DAY_S, 6)}, "is dated"),
+        ({"designation": None, "edition": None, "t_s": 9 * DAY_S}, "is dated"),
+    ],
+    ids=["last season's", "the same of 0.11.0", "a forecast", "from the future", "the same by 0.11.0"],
+)
+def test_a_file_from_elsewhere_lifts_no_bar_even_after_a_restart(team, keys, why):
+    give(team, 3000, 5, "")
+    assert not give(team, 3900, 6, **keys).intersects(BAR) and team.warnings(why)
+    team.switch_on()
+    assert not team.live(3).clear.intersects(BAR)
+
+
+@pytest.mark.parametrize("is_of_0_11_0", [False, True])
+def test_it_takes_the_file_of_an_office_whose_survey_has_grown(team, is_of_0_11_0):
+    x0, y0, x1, y1 = team.config.told.box
+    keys = {"designation": None, "edition": None, "start": team.config.start} if is_of_0_11_0 else {}
+    assert not give(team, 3000, 5, "", box=(x0, y0, x1 + 1000, y1), **keys).intersects(BAR)
+    assert not team.warnings("office's bars")
 
 
 def test_ground_that_comes_and_goes_beside_a_standing_team_is_warned_of_once_and_a_crevasse_at_once(team):

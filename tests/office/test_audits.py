@@ -58,6 +58,25 @@ def test_a_reading_whose_receipt_is_on_its_way_hides_no_lost_one(desk):
     assert DAILY[17] in repeated(desk, audits)
 
 
+@pytest.mark.parametrize("source", ["tapes.csv", "list.csv"])
+def test_a_row_that_got_no_receipt_hides_no_lost_reading(desk, source):
+    (desk.root / "tapes.csv").write_text(f"t_s,a,b,range_m\n{DAY_S / 2},s0,s1,41\n")
+    desk.listing("list.csv", [Reading(A, B, DAY_S / 2, 41.0)])
+    desk.gateway("uplink", 0, NOW_S - 3600, parcel(DAILY[:6] + DAILY[7:]))
+    assert desk.take(source).exit_code == 0 and DAILY[6] in repeated(desk, audits_of(DAILY))
+
+
+def test_readings_that_a_list_gave_back_come_once_more_by_radio_and_then_no_more(desk):
+    desk.take(desk.listing("list.csv", DAILY))
+    assert repeated(desk, audits_of(DAILY)) == DAILY and repeated(desk, audits_of(DAILY)) == []
+
+
+@pytest.mark.xfail(strict=True, reason="A stake's loss can hide an office's")
+def test_a_reading_that_its_stake_has_lost_hides_none_that_the_office_has_lost(desk):
+    desk.gateway("uplink", 0, NOW_S - 3600, parcel(DAILY[:7] + DAILY[8:]))
+    assert DAILY[7] in repeated(desk, audits_of(DAILY[:3] + DAILY[4:]))
+
+
 def test_a_new_office_gets_them_all(desk):
     assert repeated(desk, audits_of(DAILY)) == DAILY and desk.held() == values(DAILY)
 

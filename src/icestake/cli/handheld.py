@@ -140,16 +140,18 @@ def _refuse(names: tuple[str, ...], why: str) -> None:
 
 def _write_ground(run: Path, path: Path) -> None:
     from icestake.field.gis.formats import check_destination
-    from icestake.field.handheld_map import with_bars
+    from icestake.field.handheld_map import office_file
     from icestake.field.survey import Survey
-    from icestake.world.run_folder import load_run_scenario, refuse_own_file
+    from icestake.world.run_folder import refuse_own_file
 
     check_destination(path, [".json"])
     refuse_own_file(path, [run])
-    ground = with_bars(Survey([run])).model_copy(update={"box": load_run_scenario(run).box})
+    ground = office_file(Survey([run]))
     ground.save(path)
     bars = sum(each.is_loaded for each in ground.hazards)
     click.echo(f"Wrote {path}, with {bars:,} bar{'s' * (bars != 1)} as of {ground.when(ground.t_s)}.")
+    if ground.is_simulated:
+        click.echo(f"It is of {'a part of ' * ground.is_partial}a simulated survey, so a real handheld refuses it.")
     if (sound := ground.ruled_out) and sound.area and sound.until_s > ground.t_s:
         km2 = sound.area.area / ground.map_scale**2 / 1e6
         click.echo(f"It rules out a gap on {km2:,.2f} km², until {ground.when(sound.until_s)} at the latest.")

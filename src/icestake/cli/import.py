@@ -32,7 +32,6 @@ def command(sources: tuple[Path, ...], name: str, out: Path, ours: tuple[Path, .
     Exits 1 if a file is damaged, incomplete, of another survey, or gives a reading another value. It is named, and all
     the rest is taken.
     """
-    from icestake.field.zones.hazard_files import carry_hazards
     from icestake.field.zones.inspections import carry_inspections
     from icestake.office.importing import import_sources
     from icestake.world.scenario import load_scenario
@@ -42,8 +41,6 @@ def command(sources: tuple[Path, ...], name: str, out: Path, ours: tuple[Path, .
         with noted_in(done.problems):
             for path in carry_inspections(office, out):
                 done.problems.append(f"{path} is damaged, or was removed and put back; record it again if it holds")
-        with noted_in(done.problems):
-            done.problems.extend(carry_hazards(office, out))
     for line in *done.notes, *done.problems:
         click.echo(line, err=True)
     click.echo(f"Took {done.files:,} new or changed files into {out}, and left {done.receipts:,} receipts for them.")

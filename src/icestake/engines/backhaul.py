@@ -9,12 +9,14 @@ from icestake.office.folder import adding, open_office
 from icestake.office.intake import Intake
 from icestake.office.spool import Arrival, Label
 from icestake.record.office_parts import Count, shortfalls
+from icestake.record.origin import Origin
 from icestake.stake.ports import StakeConfig
 from icestake.storage.collected import OFFICE
 from icestake.world.run_folder import RUN_FILE
 from icestake.world.scenario import Scenario
 
 IMPORT_ROUNDS, IMPORT_S = 30, 1800.0  # between imports: whichever is shorter
+_SIMULATED = Origin(is_simulated=True)
 
 
 class Backhaul:
@@ -32,7 +34,7 @@ class Backhaul:
         self._due_s, self._scenario = 0.0, scenario
         if scenario.stakes.gateway is not None:
             with suppress(UserError):  # stakes run without it, and `flush` says what is wrong
-                open_office(self._office, scenario)
+                open_office(self._office, scenario, _SIMULATED)
 
     def take(self, gateway: StakeConfig, t_s: float, parcels: Sequence[bytes]) -> None:
         self._waiting.setdefault(Label.of(gateway), []).extend(Arrival(t_s, parcel) for parcel in parcels)
@@ -54,7 +56,7 @@ class Backhaul:
         if len(intake):
             self._look_for_losses()
             if not (self._office / RUN_FILE).exists():
-                open_office(self._office, self._scenario)
+                open_office(self._office, self._scenario, _SIMULATED)
             with adding(self._office) as tables:
                 for name, rows in intake.tables().items():
                     tables.add(name, rows, keeps_namesakes=True)

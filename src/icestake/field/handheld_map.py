@@ -1,12 +1,22 @@
 """A handheld's map as a file: the ground that stakes vouched for, until when, and what to keep away from."""
 
 import time
+from datetime import datetime
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 import numpy as np
 import shapely
-from pydantic import AwareDatetime, BaseModel, BeforeValidator, ConfigDict, Field, PlainSerializer, ValidationError
+from pydantic import (
+    AwareDatetime,
+    BaseModel,
+    BeforeValidator,
+    ConfigDict,
+    Field,
+    PlainSerializer,
+    ValidationError,
+    model_validator,
+)
 
 from icestake.errors import UserError
 from icestake.field.gis.formats import replacing
@@ -15,10 +25,14 @@ from icestake.field.ruled_out import LASTS_S, is_lately_read, read_stakes
 from icestake.field.shapes import polygons_of
 from icestake.field.survey import Survey
 from icestake.field.unchecked import planned_links, unchecked_ground
+from icestake.field.zones.bars import Lifts
+from icestake.field.zones.hazard_files import withdrawn_names
+from icestake.office.belonging import gains_a_name
 from icestake.record.handhelds import shape_of
+from icestake.record.origin import refuse_slow_clock
 from icestake.stake.hazard_map.grid import Chart
 from icestake.stake.ports import DAY_S, DataSheet
-from icestake.times import time_text, when_text
+from icestake.times import when_text
 from icestake.world.document import read_bytes
 
 CAUTION = "Stakes cannot tell a handheld of a slow crevasse under 0.5 m. It has those only from the office's last file."
@@ -35,6 +49,9 @@ def _parsed(value: object) -> shapely.Geometry:
 
 
 _Shape = Annotated[shapely.Geometry, BeforeValidator(_parsed), PlainSerializer(lambda shape: shape.wkt)]
+# Orders an office's files: the time of its newest news, and then the wall clock's when it wrote. Its present would
+# not, since that goes on in a copy that gets no news.
+Edition = tuple[float, float]
 
 
 class _Part(BaseModel):
@@ -64,14 +81,32 @@ class Avoided(_Part):
     name: str
     area: _Shape
     seen: Sighting | None = None  # as it was last drawn: by the office, or before the handheld started again
-    is_loaded: bool = False  # from the office, so that it stands for as long as its file
+    is_loaded: bool = False  # from the office, so that it stands until a newer file
+    edition: Edition | None = None  # of its file, which those of 0.11.0 do not state
+    lifts: list[Word] = []  # inspections that open some of it, as they lay at the sighting
+    recorded: str = ""  # the id of a hazard that a crew saw. It stands until a file says that it was withdrawn
+
+    @model_validator(mode="before")
+    @classmethod
+    def _name_the_recorded(cls, values: Any) -> Any:
+        """See `office_file`. Release 0.11.0 gave the id only in the name."""
+        if isinstance(values, dict) and (values.get("recorded") or values.get("kind") == "hazard"):
+            return {"recorded": str(values.get("name")).partition(":")[0]} | values | {"kind": "hazard"}
+        return values
 
     def carried(self, t_s: float, m_per_s: float) -> "Avoided":
         """Widened by what the ice may have done. It starts from the sighting, so a wrong clock leaves no trace."""
         if not self.seen:
             return self
-        area = self.seen.area.buffer(m_per_s * abs(t_s - self.seen.t_s), join_style="mitre")
+        area = self.seen.area.buffer(drift_m := m_per_s * abs(t_s - self.seen.t_s), join_style="mitre")
+        if lifted := [each.area for each in self.lifts if t_s < each.until_s]:
+            area = area.difference(shapely.union_all(lifted).buffer(-drift_m, join_style="mitre"))
         return self.model_copy(update={"area": area})
+
+    def area_at(self, t_s: float, drawn_s: float) -> shapely.Geometry:
+        """With no lift at all, if one has ended since it was drawn."""
+        has_ended = any(drawn_s < each.until_s <= t_s for each in self.lifts)
+        return self.area.union(self.seen.area) if has_ended and self.seen else self.area
 
 
 class RuledOut(_Part):
@@ -117,6 +152,31 @@ class HandheldMap(_Part):
     withheld: _Shape | None = None  # clear but for its history, and that file has no recent readings of it
     is_unproven: bool = False
     outlook: str = ""  # what a real handheld last said of its route
+    designation: str | None = None  # of the survey. A blank map has none, nor has a file of 0.11.0
+    is_simulated: bool = False
+    is_partial: bool = False  # its bars are from only some hosts' folders
+    edition: Edition | None = None
+    withdrawn: list[str] = []  # the ids of recorded hazards
+
+    @property
+    def news_s(self) -> float:
+        """The time of the newest news that its loaded bars rest on."""
+        return self.edition[0] if self.edition else self.t_s
+
+    @property
+    def recorded(self) -> set[str]:
+        return {each.recorded for each in self.hazards if each.recorded}
+
+    def is_of(self, designation: str, start: datetime, box: tuple[float, float, float, float]) -> bool:
+        """Whether it is of that survey, which may have gained its name or some stakes since either was written.
+
+        A blank map holds for any season on its ground, and so does one of 0.10.0, which has no bars from an office.
+        """
+        if not shapely.box(*self.box).intersects(shapely.box(*box)):
+            return False
+        if (own := self.designation) is not None:
+            return own == designation or gains_a_name(own, designation) or gains_a_name(designation, own)
+        return self.start == start if self.t_s and self.start else self.box == box
 
     def when(self, t_s: float) -> str:
         return when_text(t_s, self.start)
@@ -131,11 +191,8 @@ class HandheldMap(_Part):
         """A real handheld's map grows old by the wall clock. That of a simulated run stays at its own time."""
         if not self.stamp:
             return self.t_s
-        if (age_s := time.time() - self.stamp.unix_s) < -_CLOCKS_DIFFER_S:
-            raise UserError(
-                f"this computer's clock is {time_text(-age_s)} before the map was saved, so its age is unknown; set it"
-            )
-        return self.t_s + max(age_s, 0.0) * self.stamp.speedup
+        refuse_slow_clock("the map", self.stamp.unix_s, now_s := time.time(), _CLOCKS_DIFFER_S)
+        return self.t_s + max(now_s - self.stamp.unix_s, 0.0) * self.stamp.speedup
 
     def ground(self, t_s: float | None = None) -> Ground:
         """By default, at the time when it was saved."""
@@ -143,14 +200,14 @@ class HandheldMap(_Part):
         if t_s < self.t_s:
             raise UserError(f"this map was saved at {self.when(self.t_s)}, and knows nothing of an earlier time")
         vouched = shapely.union_all([word.area for word in self.clear if word.until_s > t_s])
-        hazards = [Hazard(each.kind, each.name, each.area) for each in self.hazards]
+        hazards = [Hazard(each.kind, each.name, area) for each in self.hazards if (area := each.area_at(t_s, self.t_s))]
         return Ground(t_s, self.crs, self.box, vouched, hazards, self.outline, map_scale=self.map_scale)
 
     def lasts_until_s(self, way: shapely.Geometry, t_s: float) -> float:
-        """When the word for some part of a way that is clear at `t_s` runs out."""
-        return min(
-            (word.until_s for word in self.clear if word.until_s > t_s and word.area.intersects(way)), default=t_s
-        )
+        """When the word or the inspection for some part of a way that is clear at `t_s` runs out."""
+        crossed = (each for each in self.hazards if each.lifts and each.seen and each.seen.area.intersects(way))
+        words = *self.clear, *(lift for each in crossed for lift in each.lifts)
+        return min((word.until_s for word in words if word.until_s > t_s and word.area.intersects(way)), default=t_s)
 
     def summary(self, ground: Ground) -> str:
         if ground.clear.is_empty:
@@ -175,10 +232,21 @@ class HandheldMap(_Part):
         hazards = [each.carried(t_s, sheet.terrain.max_speed_m_per_day / DAY_S) for each in self.hazards]
         return self.model_copy(update={"hazards": hazards})
 
+    def is_older_than(self, bar: Avoided) -> bool:
+        """Than the file that brought that bar."""
+        if not (bar.is_loaded and bar.seen):
+            return False
+        return (self.edition or (self.t_s, 0.0)) < (bar.edition or (bar.seen.t_s, 0.0))
+
     def after(self, last: "HandheldMap") -> "HandheldMap":
-        """This blank map, with the bars that a newer one has brought. An old stick may have been copied over that."""
-        newer = [each for each in last.hazards if each.is_loaded and each.seen and each.seen.t_s > self.t_s]
-        return self.model_copy(update={"hazards": [*newer, *self.hazards]})
+        """This blank map, with the bars that a newer one has brought, and all recorded hazards but the withdrawn.
+
+        An old stick may have been copied over that file, or the office may have been put back from a backup.
+        """
+        own, withdrawn = self.recorded | {""}, {*self.withdrawn, *last.withdrawn}
+        kept = [each for each in last.hazards if self.is_older_than(each) or each.recorded not in own]
+        hazards = [each for each in (*kept, *self.hazards) if each.recorded not in withdrawn]
+        return self.model_copy(update={"hazards": hazards, "withdrawn": sorted(withdrawn)})
 
     def with_chart(self, chart: Chart, t_s: float, at: tuple[float, float], sheet: DataSheet) -> "HandheldMap":
         """This blank map, with what a handheld has heard."""
@@ -190,7 +258,7 @@ class HandheldMap(_Part):
         if self.ruled_out:
             words, is_read = self.ruled_out.reopened(chart, t_s, sheet.terrain.max_speed_m_per_day / DAY_S)
             clear, is_withheld = clear + words, is_withheld & ~is_read
-        hazards = [each for each in (*heard, *self.hazards) if not each.area.is_empty]
+        hazards = [each for each in (*heard, *self.hazards) if each.lifts or not each.area.is_empty]
         doubts = {"withheld": shape_of(chart, is_withheld) or None, "is_unproven": bool(chart.is_unproven)}
         return self.model_copy(update={"t_s": t_s, "at": at, "clear": clear, "hazards": hazards} | doubts).on_its_own()
 
@@ -247,26 +315,49 @@ def planned_bars(xy: np.ndarray, has_gps: np.ndarray, sheet: DataSheet) -> list[
 
 
 def with_bars(survey: Survey, known: Ground | None = None) -> HandheldMap:
-    """The blank map, the recorded hazards, all that the record's links bar, and where they rule a gap out.
+    """The blank map, the recorded hazards, every bar with the inspections that lift it, and where a gap is ruled out.
 
-    It shows slow gaps days before any one stake can.
-    To one host's folder the links to other hosts seem torn, so it gives only its listed crevasses and the plan's bars.
-    `known` ground is used if it is that of the present.
+    It shows slow gaps days before any one stake can. `known` ground is used if it is that of the present.
     """
     moment, nothing = survey.at(), shapely.Polygon()
     ground = known if known and known.t_s == moment.t_s else moment.ground()
-    is_partial = survey.news is None and len(moment.unpublished)
     fixed = Ground(0.0, survey.crs, survey.box, nothing, survey.fixed_hazards, ground.outline, 0, survey.map_scale)
-    blank, found = blank_map(survey.name, fixed), [*ground.of_kind("hazard"), *ground.of_kind("crevasse")]
+    blank, edition = blank_map(survey.name, fixed), (survey.latest_s, time.time())
+    lifts, areas = Lifts(ground.inspected, survey.ranging, ground.t_s), dict[tuple, list[shapely.Geometry]]()
+    for kind, name, area in ground.of_kind("hazard"):
+        areas[kind, name, ()] = [area]
+    for kind, name, bar in moment.lasting_bars(ground):
+        areas.setdefault((kind, name, tuple(lifts.of(bar))), []).append(bar.area)
     bars = [
-        Avoided(kind=kind, name=name, area=area, seen=Sighting(t_s=ground.t_s, area=area), is_loaded=True)
-        for kind, name, area in (*found, ("crevasse", "possible gaps", nothing if is_partial else ground.broken))
-        if not area.is_empty
+        Avoided(
+            kind=kind,
+            name=name,
+            area=area,
+            seen=Sighting(t_s=ground.t_s, area=area),
+            is_loaded=True,
+            edition=edition,
+            lifts=[Word(until_s=each.until_s, area=each.area) for each in inspections],
+        )
+        for (kind, name, inspections), parts in areas.items()
+        if (area := shapely.union_all(parts))
     ]
+    is_partial = bool(len(survey.foreign))
     bars += planned_bars(survey.waypoints, survey.gps, survey.stated) if is_partial else []
     ruled_out = RuledOut(t_s=ground.t_s, area=ground.clear, stakes=read_stakes(moment, ground))
     news = {"t_s": ground.t_s, "start": survey.start, "hazards": [*bars, *blank.hazards], "ruled_out": ruled_out}
-    return blank.model_copy(update=news)
+    origin = {"designation": survey.designation, "is_simulated": survey.origin.is_simulated, "is_partial": is_partial}
+    withdrawn = sorted(withdrawn_names(survey.runs))
+    return blank.model_copy(update={**news, **origin, "edition": edition, "withdrawn": withdrawn})
+
+
+def office_file(survey: Survey, known: Ground | None = None) -> HandheldMap:
+    """The ground.json of real handhelds. One that was upgraded by a notice reads it with its first release first.
+
+    Those of 0.10.0 and 0.11.0 refuse any box but their own, and 0.10.0 any hazard of the kind "hazard".
+    """
+    ground = with_bars(survey, known)
+    hazards = [each.model_copy(update={"kind": "avoid"}) if each.recorded else each for each in ground.hazards]
+    return ground.model_copy(update={"box": survey.origin.box or survey.first_box, "hazards": hazards})
 
 
 def from_chart(chart: Chart, t_s: float, at: tuple[float, float], survey: Survey) -> HandheldMap:

@@ -4,6 +4,7 @@ import math
 from pathlib import Path
 
 from icestake.field.zones.vouched import SILENT_ROUNDS
+from icestake.record.origin import Origin, refuse_slow_clock
 from icestake.record.run import Run
 from icestake.world.run_folder import read_run
 from icestake.world.run_lock import is_in_use
@@ -46,12 +47,14 @@ def _grace_s(run: Run) -> float:
 
 
 def _clock_s(run: Run, folder: Path, now_s: float, reached_s: float, grace_s: float) -> float | None:
-    """The time by the hosts' clock, if that is over `grace_s` past `reached_s`."""
-    about = read_run(folder)
-    if about.get("is_real") and run.scenario.start:
+    """The time by the hosts' clock, if that is over `grace_s` past `reached_s`. It may not be before the record."""
+    about, newest_s = read_run(folder), run.record.last_t_s or -math.inf
+    if (origin := Origin.of(folder)).is_real and run.scenario.start:
+        refuse_slow_clock(folder, run.scenario.start.timestamp() + origin.wall_s(newest_s), now_s)
         since_s = now_s - run.scenario.start.timestamp()
         return since_s if since_s - reached_s > grace_s else None
     if not about.get("start_at") or run.complete:
         return None
+    refuse_slow_clock(folder, about["start_at"] + (newest_s - run.round_s) / about["speedup"], now_s)
     clock_s: float = min((now_s - about["start_at"]) * about["speedup"], run.scenario.duration_s)
     return clock_s if clock_s - reached_s > max(grace_s, _LATE_WALL_S * about["speedup"]) else None

@@ -15,7 +15,7 @@ from icestake.cores import cores, forked_map
 from icestake.errors import UserError
 from icestake.field.present import behind_s, is_abandoned, present_s
 from icestake.field.unchecked import unproven_text
-from icestake.field.zones.hazard_files import damage_text, read_hazards
+from icestake.field.zones.hazard_files import read_hazards
 from icestake.field.zones.inspections import read_inspections
 from icestake.field.zones.vouched import SILENT_ROUNDS, is_silent
 from icestake.office.news import News
@@ -23,6 +23,7 @@ from icestake.record.alarms import standing_alarms
 from icestake.record.causes import CAUSES
 from icestake.record.energy import LOW_DAYS
 from icestake.record.estimates import Estimates
+from icestake.record.hazards import damage_text
 from icestake.record.office_parts import is_office
 from icestake.record.promises.budget import WINDOW_S
 from icestake.record.run import Run, open_run

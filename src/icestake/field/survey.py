@@ -33,7 +33,7 @@ from icestake.field.present import behind_s, is_abandoned, present_s, sure_s
 from icestake.field.shapes import polygons_of
 from icestake.field.speed_bound import with_raised_bound
 from icestake.field.unchecked import LIVE_S, live_links, planned_links, unchecked_ground, unproven_text
-from icestake.field.zones.bars import Bar, Lifts, bars_over, link_bars, pockets
+from icestake.field.zones.bars import Bar, Lifts, amid, bars_over, link_bars, pockets
 from icestake.field.zones.broken_links import (
     cut_since_s,
     dated_by_their_ends,
@@ -68,7 +68,9 @@ from icestake.field.zones.waypoints import logged_places, unheard_places
 from icestake.office.news import News
 from icestake.record.alarms import Standing, standing_alarms
 from icestake.record.estimates import Estimates
+from icestake.record.machines import UNKNOWN
 from icestake.record.office_parts import is_office
+from icestake.record.origin import Origin
 from icestake.record.pulse import Pulse
 from icestake.record.run import open_run
 from icestake.record.uncollected import LogFills
@@ -102,6 +104,8 @@ class Survey:
         source = Path(read_run(runs[0]).get("scenario", "scenario"))
         self.name = source.stem if source.stem != "scenario" else source.parent.name or runs[0].resolve().name
         self.crs, self.first_box, self.stated = scenario.crs, scenario.box, scenario.sheet
+        self.designation, self.origin = scenario.designation, Origin.of(runs[0])
+        self.foreign = np.flatnonzero(run.machines.of_stake == UNKNOWN)  # stakes of hosts whose folders are not here
         self.round_s, self.map_scale = scenario.round_s, scenario.map_scale
         self.range_m, self.start = scenario.map_range_m, scenario.start
         self.gps, self.planted_s = scenario.stakes.gps, scenario.stakes.planted_s
@@ -484,6 +488,26 @@ class Moment:
             ("vanished", name, bar) for name, bar in self._vanished_bars.items() if name not in self._written_off
         ]
 
+    def lasting_bars(self, ground: Ground) -> list[tuple[str, str, Bar]]:
+        """The kind and name of every bar of its `ground` that a team must take along, as it is without inspections.
+
+        That leaves out only what says that news has not come here, since a handheld hears those stakes itself: at an
+        office, stakes that are overdue or lie beyond its news; in some hosts' folders, the others' stakes and links.
+        """
+        survey, links = self.survey, self.survey.ranging.links
+        crevasses = [each for each in self.listed if each.state != "closed"]
+        named = [each for each in self._named_bars(crevasses) if each[0] != "vanished" or self.gone[each[1]]]
+        listed = shapely.union_all([each.hazard for each in crevasses])
+        torn, doubts = self._torn, self._doubts(listed, ground.inspected)
+        if len(survey.foreign):  # links to those seem torn, and the stakes beside them seem to have too few
+            is_foreign = np.isin(links.a, survey.foreign) | np.isin(links.b, survey.foreign)
+            torn = [bar for bar in torn if not is_foreign[bar.links].any()]
+            doubts = [bar for bar in doubts if not any(bar is each for each in self._unchecked_bars)]
+        unheard = [self._never_heard[stake] for stake in np.setdiff1d([*self._never_heard], survey.foreign)]
+        unheard = amid(unheard, ground.vouched) if survey.news else unheard
+        named += [("crevasse", "possible gaps", bar) for bar in (*torn, *doubts)]
+        return named + [("vanished", "never heard", bar) for bar in unheard]
+
     def lifted_by(self, inspection: Inspection) -> list[tuple[str, str, Bar]]:
         """The kind, name and bar of each hazard that it lifts some of. Give it as it is in the ground's `inspected`."""
         crevasses = [each for each in self.listed if each.state != "closed"]
@@ -715,7 +739,16 @@ class Moment:
         is_shown = np.isin(links.pairs[suspects.link], seams.pair[seams.is_shown])
         return suspects.take(is_shown), suspects.take(~is_shown)
 
+    @cached_property
+    def _doubted(self) -> dict[object, list[Bar]]:
+        return {}
+
     def _doubts(self, listed: shapely.Geometry, inspected: Sequence[Inspection]) -> list[Bar]:
+        if (key := (listed.wkb, *(each.name for each in inspected))) not in self._doubted:
+            self._doubted[key] = self._find_doubts(listed, inspected)
+        return self._doubted[key]
+
+    def _find_doubts(self, listed: shapely.Geometry, inspected: Sequence[Inspection]) -> list[Bar]:
         """The bars of links that have grown. `listed` is the ground of the crevasses.
 
         An inspection may have lifted that, so evidence from after one is not left to a crevasse within its area.
@@ -774,12 +807,16 @@ class Moment:
 
     @property
     def _unheard_bars(self) -> list[Bar]:
+        return [*self._never_heard.values()]
+
+    @cached_property
+    def _never_heard(self) -> dict[int, Bar]:
         if not len(self._unheard):
-            return []
+            return {}
         survey, planned = self.survey, np.setdiff1d(self._unheard, [*self._unplanned])
         places = unheard_places(planned, survey.waypoints, survey.planted_s, self._trail)
         places |= {stake: area or shapely.box(*survey.box) for stake, area in self._unplanned.items()}
-        return [Bar(area, survey.planted_s[stake]) for stake, area in places.items() if stake not in self.written_off]
+        return {at: Bar(area, survey.planted_s[at]) for at, area in places.items() if at not in self.written_off}
 
     def _places_of_banks(self, cut_s: np.ndarray) -> np.ndarray:
         """The end of a cut link may have given up its place since. It is then put where it last stood."""

@@ -15,7 +15,7 @@ import numpy as np
 from pydantic import Field, model_validator
 
 from icestake.engines.device.clock import Clock
-from icestake.engines.device.config import StakeFile, config_of, load_config
+from icestake.engines.device.config import Config, StakeFile, config_of, load_config
 from icestake.engines.device.gps import BEHIND, Receiver
 from icestake.engines.device.port import RETRY_S, Port
 from icestake.engines.device.radio import Radio
@@ -34,6 +34,7 @@ from icestake.fleet.outlook import advice
 from icestake.fleet.proximity import Lapses, RouteWatch, has_closed_near, nearby
 from icestake.fleet.saved_bars import KEPT_ROUNDS, SavedBars
 from icestake.fleet.timekeeper import Timekeeper
+from icestake.record.origin import CLOCKS_DIFFER_S
 from icestake.stake.hazard_map.handheld import MOST_RADIUS_M, RADIUS_M, Handheld, Waiting
 from icestake.stake.ports import DAY_S, Fix, Frame
 from icestake.world.document import Table, read_bytes, read_document
@@ -50,6 +51,7 @@ LISTED_S = 2 * DAY_S  # an office needs so long to list a slow crevasse
 CAMP_S, CAMP_M = 7200.0, 100.0  # a handheld that moves so little in that time is draining stakes for nothing
 AREA_CHANGE = 0.25  # of the clear ground, that is worth another line
 _OLDER = "its ground.json is older than one that it has had, whose bars it keeps"
+_LACKING = "its ground.json lacks a recorded hazard that it has had, which it keeps"
 _NO_FIX = "no GPS fix, so no hazard can be warned of"
 
 
@@ -89,7 +91,7 @@ def run(path: Path, say: Callable[[str], None]) -> None:
         config_of(file, path),
         {key: path.parent / getattr(file.map, key) for key in ("ground", "file", "page", "route")},
     )
-    blank, devices = _read_ground(paths["ground"], config.told.box), config.devices
+    blank, devices = _read_own(paths["ground"], config), config.devices
     for key, suffixes in (("file", [".json"]), ("page", [".html", ".htm"])):
         check_destination(paths[key], suffixes)
         refuse_own_file(paths[key], [], [path, paths["ground"], paths["route"]])
@@ -107,10 +109,13 @@ def run(path: Path, say: Callable[[str], None]) -> None:
             Console(updates, clock, radio, receiver, blank, paths, say, file.map).live()
 
 
-def _read_ground(path: Path, box: tuple[float, float, float, float]) -> HandheldMap:
-    if (ground := read_handheld_map(path)).box != box:
-        raise UserError(f"{path} is of another survey than this handheld's file")
-    return ground
+def _read_own(path: Path, config: Config) -> HandheldMap:
+    """The one way in which a real handheld takes a map: the office's, or the one that it saved."""
+    found = read_handheld_map(path)
+    if found.is_simulated or not found.is_of(config.told.survey, config.start, config.told.box):
+        what = "a simulated survey" if found.is_simulated else "another survey than this handheld's file"
+        raise UserError(f"{path} is of {what}; load the ground.json of this fleet or of its office")
+    return found.model_copy(update={"designation": config.told.survey})
 
 
 class Console:
@@ -140,7 +145,8 @@ class Console:
         self._handheld: Handheld | None = None
         self._said: dict[str, str] = {}  # by topic
         last = self._last_map()
-        self._blank = blank.after(last)
+        undated = {"t_s": 0.0, "edition": None, "ruled_out": None}  # until `_load_ground` has checked its date
+        self._blank, self._kept = blank.model_copy(update=undated).after(last), ""
         self._bars, self._at = SavedBars(last, self._told.sheet), last.at
         self._sure_s = 0.0  # since it took up those bars
         self._stood = self._at, clock.timer_s()  # where it has been since when
@@ -165,8 +171,8 @@ class Console:
 
     def _last_map(self) -> HandheldMap:
         try:
-            if self._paths["file"].exists() and (last := read_handheld_map(self._paths["file"])).box == self._blank.box:
-                return last
+            if self._paths["file"].exists():
+                return _read_own(self._paths["file"], self._updates.config)
         except UserError as error:
             self._print(f"WARNING: the hazards of the saved map are lost: {error}")
         return self._blank
@@ -226,13 +232,16 @@ class Console:
         self._show(self._draw(max(clock_s, 0.0), is_sure), is_sure)
 
     def _load_ground(self) -> None:
-        """The office may have sent a newer file. If that cannot be read, the last one stands."""
+        """The office may have sent a newer file. If that is refused, the last one stands."""
         try:
-            if (content := read_bytes(self._paths["ground"])) != self._loaded:
-                read = _read_ground(self._paths["ground"], self._told.box)
+            if (content := read_bytes(path := self._paths["ground"])) != self._loaded:
+                read, clock = _read_own(path, self._updates.config), self._clock
+                if read.news_s > max(clock.now_s(), 0.0) + self._told.round_s + CLOCKS_DIFFER_S * clock.speedup:
+                    raise UserError(f"{path} is dated {read.when(read.news_s)}; check this computer's date")
                 self._blank, self._loaded = read.after(self._blank), content
-            is_older = any(each.seen and each.seen.t_s > self._blank.t_s for each in self._blank.hazards)
-            self._warn("ground", _OLDER * is_older, ": load the office's newest")
+                lacks = self._blank.recorded - read.recorded
+                self._kept = _OLDER if any(map(read.is_older_than, self._blank.hazards)) else _LACKING * bool(lacks)
+            self._warn("ground", self._kept, ": load the office's newest")
         except UserError as error:
             self._warn("ground", "the office's bars may be out of date", f": {error}")
 

@@ -20,7 +20,11 @@ _HELD = pa.schema(
 
 
 def unmet(audits: Sequence[Audit], office: Path, unwritten: Iterable[Reading], ids: Mapping[int, str]) -> list[Audit]:
-    """Those for which the office has too few readings. A part that cannot be read counts as empty."""
+    """Those for which the office has too few readings. A part that cannot be read counts as empty.
+
+    A stake counts the readings that have receipts, so only those that came by radio count here, as `unwritten` did.
+    A tape or a list's row would stand in for one that is lost.
+    """
     takers = {ids[_taker(audit)] for audit in audits}
     rows = [
         {"a": ids[each.a], "b": ids[each.b], "t_s": each.t_s, "reading": reading_id(each), "range_m": each.range_m}
@@ -33,8 +37,9 @@ def unmet(audits: Sequence[Audit], office: Path, unwritten: Iterable[Reading], i
         for path in listed(office / name, "day?????.parquet"):
             if f"day{first:05.0f}" <= path.stem <= f"day{last:05.0f}":
                 with noted_in([]), parquet.reading(path) as file:
-                    part = file.read(_HELD.names, use_threads=False)
-                    parts.append(part.filter(pc.field("a").isin(takers)).cast(_HELD))
+                    part = file.read([*_HELD.names, "collected_s"], use_threads=False)
+                    part = part.filter(pc.field("a").isin(takers) & pc.field("collected_s").is_valid())
+                    parts.append(part.select(_HELD.names).cast(_HELD))
     held = as_recorded(pa.concat_tables(parts)).group_by(_HELD.names, use_threads=False).aggregate([])
     by_taker = held.group_by("a", use_threads=False).aggregate([("b", "list"), ("t_s", "list")])
     places = {name: row for row, name in enumerate(by_taker["a"].to_pylist())}

@@ -1,12 +1,15 @@
 """Which folder is a fleet's own office. Only that one gives receipts, after which stakes no longer protect a reading.
 
 A file beside the fleet's scenario names the folder, and a token in it. So neither a copy of the folder passes for it,
-nor a new one in its place.
+nor a new one in its place. Beside that file is the fleet's store of hazards, which outlasts any one office.
 """
 
 import json
+import os
 import secrets
+import zlib
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -19,6 +22,7 @@ from icestake.stake.uplink.seals import sealed, stake_key
 
 KEY_FILE, CLAIM_FILE = "office.key", "office.json"  # in the fleet's folder
 _TOKEN_FILE = "token.txt"
+_STORE_FILE = "store.txt"  # in the office: the path of the fleet's store
 
 
 class NotTheOfficeError(Exception):
@@ -41,18 +45,51 @@ def private_key(path: Path, public: str) -> Ed25519PrivateKey:
     return key
 
 
+def store_of(office: Path) -> Path | None:
+    """None unless the fleet names that folder. So what is withdrawn in a copy stays there until it is imported."""
+    with suppress(OSError, ValueError):
+        store = Path(os.fsdecode((office / _STORE_FILE).read_bytes()))
+        return store if _names(store.parent.with_suffix(".json"), office) else None
+    return None
+
+
+def _names(claim: Path, office: Path) -> bool:
+    return claim.exists() and (office / _TOKEN_FILE).exists() and claim.read_bytes() == _name_of(office)
+
+
+def _name_of(office: Path) -> bytes:
+    token = (office / _TOKEN_FILE).read_text("ascii", "replace")
+    return json.dumps({"folder": str(office.resolve()), "token": token}).encode()
+
+
 class Authority:
-    def __init__(self, scenario: Path, out: Path) -> None:
+    def __init__(self, scenario: Path, out: Path, designation: str) -> None:
         self._key, self._out = scenario.with_name(KEY_FILE), out
         # Without a key, the folder is no fleet's own, and may hold other surveys' scenarios.
         self._claim = scenario.with_name(CLAIM_FILE if self._key.exists() else f"{scenario.stem}.{CLAIM_FILE}")
+        season = zlib.crc32(designation.partition("|")[2].encode())  # without the name, which a survey may gain
+        self.store = self._claim.with_suffix(".hazards") / f"{season:08x}"
+
+    @property
+    def office(self) -> Path | None:
+        """The folder that the fleet names, if that is still there."""
+        with suppress(OSError, ValueError, LookupError, TypeError):
+            if (folder := Path(json.loads(self._claim.read_bytes())["folder"])).is_dir():
+                return folder
+        return None
+
+    def link_store(self) -> bool:
+        """Whether this is the fleet's office. If so, the hazards that are recorded in it go to the store as well."""
+        if (is_named := self._is_named()) and store_of(self._out) != self.store:
+            write_whole(self._out / _STORE_FILE, os.fsencode(self.store))
+        return is_named
 
     def take_over(self) -> None:
         try:
             if not (token := self._out / _TOKEN_FILE).exists():
                 write_whole(token, secrets.token_hex(16).encode())
             if not self._is_named():
-                write_whole(self._claim, self._name())
+                write_whole(self._claim, _name_of(self._out))
         except OSError as error:
             raise UserError(f"cannot keep the office's name in {self._claim}: {error.strerror}") from error
 
@@ -68,8 +105,4 @@ class Authority:
         return key
 
     def _is_named(self) -> bool:
-        return self._claim.exists() and (self._out / _TOKEN_FILE).exists() and self._claim.read_bytes() == self._name()
-
-    def _name(self) -> bytes:
-        token = (self._out / _TOKEN_FILE).read_text("ascii", "replace")
-        return json.dumps({"folder": str(self._out.resolve()), "token": token}).encode()
+        return _names(self._claim, self._out)

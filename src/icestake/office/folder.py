@@ -19,18 +19,21 @@ from icestake.files import make_folder, write_whole
 from icestake.office.belonging import gains_a_name
 from icestake.office.intake import TABLES
 from icestake.office.tables import Tables
+from icestake.record.hazards import hazard_counts
 from icestake.record.office_parts import (
     BUSY_FILE,
     ENGINE,
     FORMAT,
     LOCK_FILE,
     Count,
+    add_counts,
     is_office,
     left_over,
     read_counts,
     shortfalls,
     write_list,
 )
+from icestake.record.origin import UNKNOWN_YET, Origin
 from icestake.world.run_folder import RUN_FILE, SCENARIO_FOLDER, VERSION, load_run_scenario, read_run, take_ground
 from icestake.world.scenario import SCENARIO_FILE, Scenario
 from icestake.world.tables import stakes_csv
@@ -41,16 +44,19 @@ _PATIENCE_S, _POLL_S = 1.0, 0.01  # of a writer, with a reader
 _TRUTH = "seed", "fault", "collection", "handheld", "crevasse"  # keys of a scenario that an office cannot know
 
 
-def open_office(out: Path, scenario: Scenario, is_real: bool = False) -> None:
+def open_office(out: Path, scenario: Scenario, origin: Origin = UNKNOWN_YET, source: Path | None = None) -> None:
     """Makes the folder, or has it take up the scenario as it now stands: a survey gains stakes and changes settings.
 
-    Once it holds news of real stakes, its present is that of the wall clock.
+    It is about to get rows of that `origin`. Once it holds news of real stakes, its present is that of the wall clock.
     """
     with locked(out):
         files = {out / SCENARIO_FOLDER / name: content for name, content in _without_truth(scenario).items()}
         before = read_run(out) if (out / RUN_FILE).exists() else {}
         if before:
             _refuse_other(out, scenario)
+            # One of 0.9.0 that is not yet real goes on taking gateways' files, as it did.
+            held = Origin.of(out) if "format" in before else Origin(is_real=before.get("is_real", False))
+            origin = held.joined(origin, source or Path(scenario.name), out)
             if (former_name := load_run_scenario(out).designation) != scenario.designation and not was_unnamed(out):
                 write_whole(out / _UNNAMED_FILE, f"{former_name}\n".encode())
         elif taken := [name for name in (*TABLES, "disks") if (out / name).exists()]:
@@ -61,7 +67,7 @@ def open_office(out: Path, scenario: Scenario, is_real: bool = False) -> None:
             write_list(out, read_counts(out) if before else (), is_writing=bool(before))
         make_folder(out / SCENARIO_FOLDER)
         about = {"version": VERSION, "scenario": scenario.name, "digest": scenario.digest, "engine": ENGINE}
-        about |= {"format": FORMAT, "is_real": is_real or before.get("is_real", False)}
+        about |= {"format": FORMAT} | origin.as_stored()
         checksums = {path.name: zlib.crc32(content) for path, content in files.items()}
         former = before.get("former", {}) | before.get("checksums", {})
         former = {name: checksum for name, checksum in former.items() if name not in checksums}
@@ -73,6 +79,13 @@ def open_office(out: Path, scenario: Scenario, is_real: bool = False) -> None:
         for path, content in (files | {out / RUN_FILE: json.dumps(about, indent=2).encode() + b"\n"}).items():
             if not path.exists() or path.read_bytes() != content:
                 write_whole(path, content)
+
+
+def count_hazards(run: Path) -> None:
+    """Adds them to an office's list of parts, so that a copy which lacks one is known."""
+    if is_office(run):
+        with locked(run):
+            add_counts(run, hazard_counts(run))
 
 
 def was_unnamed(out: Path) -> bool:

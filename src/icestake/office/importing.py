@@ -24,12 +24,14 @@ from icestake.office.intake import TABLES, Intake
 from icestake.office.sources import Kind, find_sources
 from icestake.office.tables import Tables, read_part, read_parts
 from icestake.office.tapes import is_tape_table, read_tapes
-from icestake.record.office_parts import Count, as_text, flaws_of, parsed, read_counts, shortfalls
+from icestake.record.hazards import carry_hazards, hazard_counts
+from icestake.record.office_parts import Count, add_counts, altered, as_text, flaws_of, parsed, read_counts, shortfalls
+from icestake.record.origin import UNKNOWN_YET, Origin, refuse_slow_clock
 from icestake.stake.ledger.disk import reading_id, stem_of
 from icestake.stake.ports import DAY_S, Reading
 from icestake.stake.uplink.parcels import READINGS, RECORD
 from icestake.times import when_text
-from icestake.world.run_folder import load_run_scenario, read_run
+from icestake.world.run_folder import load_run_scenario
 from icestake.world.scenario import Scenario
 
 _DONE_FILE = "imported.json"  # the digests of the files of parcels that are in the folder, and its counts then
@@ -57,10 +59,10 @@ def import_sources(
     open_office(out, scenario)
     work = _Import(scenario, out, problems, {path.resolve() for _, path in find_sources(ours, out, [])})
     work.named = {path.resolve() for path in sources}
-    if takes_over:
-        with noted_in(problems), locked(out):
-            work.authority.take_over()
-    for kind, path in tqdm(found, unit="file", disable=None, leave=False):
+    work.foresee_real_stakes(found)
+    work.take_hazards([path for kind, path in found if kind == Kind.HAZARDS], takes_over)
+    rest = [each for each in found if each[0] != Kind.HAZARDS]
+    for kind, path in tqdm(rest, unit="file", disable=None, leave=False):
         with noted_in(problems):
             work.read(kind, path)
         if len(work.intake) >= _BATCH_ROWS:
@@ -81,11 +83,43 @@ class _Import:
         self.offices: list[Path] = []
         self.named: set[Path] = set()  # the sources as they were given
         self._done, self.counts = _done(out)
-        self.authority = Authority(Path(scenario.name).resolve(), out)
-        self._is_real, self._was_unnamed = False, was_unnamed(out)
+        self.authority = Authority(Path(scenario.name).resolve(), out, scenario.designation)
+        self._origin, self._was_unnamed = Origin.of(out), was_unnamed(out)
+        self._foreseen = UNKNOWN_YET
         self._due: dict[Path, tuple[int, bytes]] = {}  # receipts: their count and their text
         self._givers: list[tuple[Path, list[Reading]]] = []  # of the intake's readings
         self._offers: list[tuple[Path, Reading]] = []
+
+    def foresee_real_stakes(self, found: Sequence[tuple[Kind, Path]]) -> None:
+        """Offices are read first, but of real and simulated sources, a new folder takes the real ones."""
+        is_real = any(kind == Kind.PARCELS or (kind == Kind.OFFICE and Origin.of(path).is_real) for kind, path in found)
+        self._foreseen = Origin(is_real=is_real and not self._origin.is_simulated)
+
+    def take_hazards(self, offices: Sequence[Path], takes_over: bool) -> None:
+        """Before any row, so that the folder never has a map without them. The fleet's own are always among them.
+
+        A failure to write one ends the import.
+        """
+        authority, out = self.authority, self._out
+        others = [each for each in (*offices, authority.office) if each and not self._is_foreign(each)]
+        with locked(out):
+            wrong = [problem for folder in (authority.store, *others) for problem in carry_hazards(folder, out)]
+            add_counts(out, hazard_counts(out))
+        if wrong:  # one folder may have mended what another lacks
+            self._problems += carry_hazards(out, out)
+        with noted_in(self._problems), locked(out):
+            if takes_over:
+                authority.take_over()
+            if authority.link_store():
+                carry_hazards(out, authority.store)
+
+    def _is_foreign(self, office: Path) -> bool:
+        """An office that is too damaged to tell is not."""
+        with suppress(UserError):
+            is_made_up = Origin.of(office).is_simulated and (self._origin.is_real or self._foreseen.is_real)
+            is_ours = altered(office) or self._belonging(office).takes(load_run_scenario(office).designation)
+            return is_made_up or not is_ours
+        return False
 
     def read(self, kind: Kind, path: Path) -> None:
         """Takes all that is sound of it, and then raises `UserError` if there was more."""
@@ -135,8 +169,6 @@ class _Import:
 
     def commit(self) -> None:
         """Rows first, receipts after: a kill in between only has the same parcels read again."""
-        if self._is_real and not read_run(self._out)["is_real"]:
-            open_office(self._out, self._scenario, is_real=True)
         with adding(self._out, self.counts) as tables:
             for name, rows in self.intake.tables().items():
                 tables.add(name, rows)
@@ -171,8 +203,13 @@ class _Import:
             if each.key in keys
         ]
 
-    def _admit(self, path: Path, survey: str) -> None:
+    def _admit(self, path: Path, survey: str, origin: Origin) -> None:
+        """The folder says where its rows are from before it has them."""
         self._belonging(path).refuse_other(path, survey)
+        self._foreseen.joined(origin, path, self._out)
+        if self._origin.joined(origin, path, self._out) != self._origin:
+            open_office(self._out, self._scenario, origin, path)
+            self._origin = Origin.of(self._out)
         if survey == self._scenario.designation and self._scenario.survey:
             settle_name(self._out, survey)
 
@@ -190,8 +227,7 @@ class _Import:
         """A table that was only found in a folder may be anything, such as a log of radio ranges."""
         if path.resolve() not in self.named | self._ours:
             raise UserError(f"{path} names no survey. If it is a table of taped ranges, give it as a source by itself")
-        start, is_real = self._scenario.start, self._is_real or read_run(self._out)["is_real"]
-        if start and (is_real or not (self._out / "estimates").exists()):
+        if (start := self._scenario.start) and not self._origin.is_simulated:
             latest_s = time.time() - start.timestamp() + spool.MOST_AHEAD_S
         else:  # an emulated survey's present is the end of its run
             latest_s = self._scenario.duration_s + DAY_S
@@ -211,13 +247,13 @@ class _Import:
         label, arrivals, self.intake.unreadable = spool.read_spool(path, content)
         if label is None:
             return
-        self._admit(path, label.survey)
+        self._admit(path, label.survey, Origin(is_real=True, speedup=label.speedup, box=label.box))
         if spool.MISDATED in path.suffixes:  # the times in it are wrong, but a reading is the same on every disk
             kinds = bytes((READINGS,)), bytes((RECORD,))
             arrivals = [each._replace(received_s=None) for each in arrivals if each.parcel[:1] in kinds]
         start = self._scenario.start
         latest_s = (time.time() - start.timestamp() + spool.MOST_AHEAD_S) * label.speedup if start else math.inf
-        codes, self._is_real = self.intake.add_parcels(label, arrivals, latest_s), True
+        codes = self.intake.add_parcels(label, arrivals, latest_s)
         codes = self.intake.answer_audits(self._out, codes)
         text = b""
         try:
@@ -232,8 +268,12 @@ class _Import:
         self.files += 1
 
     def _read_office(self, path: Path) -> None:
-        self._admit(path, load_run_scenario(path).designation)
-        self._is_real |= read_run(path)["is_real"]
+        origin, theirs = Origin.of(path), load_run_scenario(path)
+        if origin.is_real and theirs.start:
+            told_s = (each.until_s for each in read_counts(path, []) if each.part.startswith(("estimates/", "sweeps/")))
+            newest_s = origin.wall_s(max(told_s, default=-math.inf))
+            refuse_slow_clock(path, theirs.start.timestamp() + newest_s, time.time())
+        self._admit(path, theirs.designation, origin)
         self.offices.append(path)
         self._problems += (flaws := flaws_of(path))
         known = len(self._problems)

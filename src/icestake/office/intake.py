@@ -85,7 +85,8 @@ class Intake:
     def answer_audits(self, office: Path, receipts: Iterable[bytes]) -> list[bytes]:
         """The same receipts, of which those for audits that the office does not meet now ask for readings again."""
         audits, self.audits = self.audits, {}
-        short = set(unmet(list(audits.values()), office, self.readings, self._ids) if audits else ())
+        by_radio = (each for each, t_s in zip(self.readings, self._readings_s, strict=True) if t_s is not None)
+        short = set(unmet(list(audits.values()), office, by_radio, self._ids) if audits else ())
         return [parcels.shortfall_of(code) if audits.get(code) in short else code for code in receipts]
 
     def add_readings(self, readings: list[Reading], received_s: float | None = None, is_checked: bool = True) -> bool:

@@ -11,18 +11,19 @@ from icestake.files import identity, listed, read_around
 from icestake.office import spool
 from icestake.office.intake import TABLES
 from icestake.record import journal
-from icestake.record.office_parts import KEYS_FOLDER, is_office
+from icestake.record.office_parts import KEYS_FOLDER, LIST_FILE, is_office
 from icestake.storage import ack_log, parquet
 from icestake.storage.copies import find_copies
 from icestake.storage.holdings import DUMP_KEY
 from icestake.storage.salvage import log_of, named_owner
 from icestake.storage.sqlite import SUFFIX
-from icestake.world.run_folder import RUN_FILE, SCENARIO_FOLDER
+from icestake.world.run_folder import REGISTER_FOLDER, RUN_FILE, SCENARIO_FOLDER
 
 
 class Kind(IntEnum):
     """In the order in which they are read. A list is the likeliest to have been edited, so it comes last."""
 
+    HAZARDS = auto()  # of an office, however damaged it is
     OFFICE = auto()
     PARCELS = auto()
     DISK = auto()
@@ -100,7 +101,10 @@ def _search_folder(folder: Path, out: Path, seen: set[object], problems: list[st
         return
     seen.add(identity(folder))
     names = {name for name in os.listdir(folder) if not _SYSTEMS.fullmatch(name)}
-    if identity(folder) == identity(out):
+    is_out = identity(folder) == identity(out)
+    if not is_out and REGISTER_FOLDER in names and LIST_FILE in names:
+        yield Kind.HAZARDS, folder
+    if is_out:
         names = {name for name in names - _OFFICES_OWN if not name.startswith(".")}
     elif RUN_FILE in names:
         if not is_office(folder):
@@ -108,7 +112,7 @@ def _search_folder(folder: Path, out: Path, seen: set[object], problems: list[st
                 f"{folder} is a simulated run. What its gateways sent up is in {folder / 'office'}. {_BY_LIST}"
             )
         names = {name for name in names - _OFFICES_OWN if not name.startswith(".")}
-        yield Kind.OFFICE, folder
+        yield from ((Kind.HAZARDS, folder), (Kind.OFFICE, folder))
     elif folder.name in TABLES and any(name.endswith(".parquet") for name in names):
         problems.append(f"{folder} is a table of an office or a run. Give that whole folder, with its {RUN_FILE}")
         names = {name for name in names if not name.endswith(".parquet")}

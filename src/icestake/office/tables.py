@@ -18,6 +18,7 @@ from icestake.office.keys import digest, remember
 from icestake.office.lapses import with_lapses
 from icestake.office.sweeps import swept_estimates
 from icestake.office.wholeness import are_whole, held_items
+from icestake.record.hazards import hazard_counts
 from icestake.record.office_parts import (
     ALARMS_PART,
     LATER_COLUMNS,
@@ -46,7 +47,7 @@ class Tables:
     """For the holder of the folder's lock. A count that the folder does not meet is kept until it does."""
 
     def __init__(self, out: Path, known: Iterable[Count] = ()) -> None:
-        self._out, self.counts = out, read_counts(out) | set(known)
+        self._out, self.counts = out, read_counts(out) | set(known) | hazard_counts(out)
         self.conflicts: list[dict] = []  # rows that were given, and differ from the reading that has their id
         self._days: set[int] = set()  # whose estimates must be judged again
         self._is_writing = False

@@ -2,7 +2,8 @@
 
 The list of parts counts the rows of each. Since that list may be the old one, each part of estimates/ also counts the
 readings and alarms that it came after, and alarms/ those that it was made of. A count is of all the
-rows that a part has ever had, by their keys in keys/, so other rows do not hide a loss.
+rows that a part has ever had, by their keys in keys/, so other rows do not hide a loss. Each recorded hazard is a part
+without rows.
 """
 
 import zlib
@@ -18,13 +19,15 @@ from icestake.errors import UserError, noted_in
 from icestake.files import listed, write_whole
 from icestake.storage import parquet
 from icestake.world.document import read_bytes
-from icestake.world.run_folder import RUN_FILE, SCENARIO_FOLDER, read_run
+from icestake.world.run_folder import HAZARDS_FOLDER, RUN_FILE, SCENARIO_FOLDER, read_run
 
 ENGINE, FORMAT = "office", 2  # the list of format 1 has only names, and is not there until it has one
 LIST_FILE, ALARMS_PART, KEYS_FOLDER = "parts.txt", "alarms/all.parquet", "keys"
 LOCK_FILE, BUSY_FILE = ".writing", ".busy"  # a writer locks both. Readers lock only the second
 LATER_COLUMNS = dict.fromkeys(("serial", "number", "items", "raised"))  # which the parts of earlier releases lack
-_FOLLOWS = {"estimates": ("reported/", "acks/", "collected/"), "alarms": ("reported/",)}
+_HAZARDS = f"{HAZARDS_FOLDER}/"
+_FOLLOWS = {"estimates": ("reported/", "acks/", "collected/", _HAZARDS), "alarms": ("reported/",)}
+_REBUILD = "import this folder and every source into a new one"  # no other source has its hazards
 _WRITING = b"writing\n"  # begins the list while parts may be newer than it
 _KEY, DIGEST_KEY = "icestake.office", "icestake.keys"
 
@@ -59,17 +62,21 @@ def flaws_of(office: Path) -> list[str]:
     with noted_in(problems):
         before, counts = _list_bytes(office), read_counts(office, problems)
         problems += shortfalls(office, counts).values()
-        for name, checksum in read_run(office).get("checksums", {}).items():
-            if zlib.crc32(read_bytes(path := office / SCENARIO_FOLDER / name)) != checksum:
-                problems.append(f"{path} is not as the office wrote it; copy it again, or run the import again")
+        for path in altered(office):
+            problems.append(f"{path} is not as the office wrote it; copy it again, or run the import again")
         for path in left_over(office, read_run(office).get("former", {})):
             problems.append(f"{path} is of an earlier scenario; remove it, or run the import again")
-        is_settled = _is_counted(before) and not before.startswith(_WRITING)
-        if is_settled and (newer := uncounted(office, counts)) and _list_bytes(office) == before:
+        if _is_settled(before) and (newer := uncounted(office, counts)) and _list_bytes(office) == before:
             problems.append(
                 f"{office / newer[0]} is newer than {LIST_FILE}, so others may be old; copy the folder again"
             )
     return problems
+
+
+def altered(office: Path) -> list[Path]:
+    """The files of its scenario that are not as it wrote them."""
+    checksums = {office / SCENARIO_FOLDER / name: each for name, each in read_run(office).get("checksums", {}).items()}
+    return [path for path, checksum in checksums.items() if zlib.crc32(read_bytes(path)) != checksum]
 
 
 def left_over(office: Path, former: dict[str, int]) -> list[Path]:
@@ -100,10 +107,22 @@ def read_counts(office: Path, problems: list[str] | None = None) -> set[Count]:
     return counts | parsed(lines)
 
 
+def counted_hazards(run: Path) -> list[Path]:
+    """As far as its lists can be read. Only an office has any."""
+    is_counting = (run / LIST_FILE).exists() or any(run.glob("estimates/day*"))
+    return [run / each.part for each in read_counts(run, []) if each.part.startswith(_HAZARDS)] if is_counting else []
+
+
+def add_counts(office: Path, counts: set[Count]) -> None:
+    """For the holder of the folder's lock. A list that was being written stays so."""
+    if not counts <= (known := _listed(office)):
+        write_list(office, known | counts, not _is_settled(_list_bytes(office)))
+
+
 def shortfalls(office: Path, counts: Iterable[Count]) -> dict[Count, str]:
-    """The counts that the folder does not meet, each with what to tell the user."""
+    """The counts that the folder does not meet, each with what to tell the user. Hazards' readers judge theirs."""
     found, made_of = {}, None
-    for count in sorted(counts):
+    for count in sorted(each for each in counts if not each.part.startswith(_HAZARDS)):
         path = office / count.part
         try:
             is_met = path.exists() and _meets(path, count) and not _has_other_rows(office, count.part)
@@ -115,11 +134,11 @@ def shortfalls(office: Path, counts: Iterable[Count]) -> dict[Count, str]:
             found[count] = str(error)
             continue
         if not path.exists():
-            found[count] = f"{path} is missing; put it back, or import every source into a new folder"
+            found[count] = f"{path} is missing; put it back, or {_REBUILD}"
         elif not is_met:
             found[count] = (
                 f"{path} lacks rows that the office once had, as when a copy or a restore is unfinished; copy the "
-                "folder again, whole, or import every source again, if need be into a new folder"
+                f"folder again, whole, or import every source again. If need be, {_REBUILD}"
             )
     return found
 
@@ -183,12 +202,16 @@ def _is_counted(content: bytes) -> bool:
     return content.endswith(_end_of(content[: -len(_end_of(b""))]))
 
 
+def _is_settled(content: bytes) -> bool:
+    return _is_counted(content) and not content.startswith(_WRITING)
+
+
 def _listed(office: Path) -> set[Count]:
     path, content = office / LIST_FILE, _list_bytes(office)
     if _is_counted(content):
         return parsed(content.removeprefix(_WRITING).decode().splitlines()[:-1])
     if (office / RUN_FILE).exists() and "format" in read_run(office):
-        raise UserError(f"{path} is missing or damaged; put it back, or import every source into a new folder")
+        raise UserError(f"{path} is missing or damaged; put it back, or {_REBUILD}")
     return set(map(Count, content.decode("utf-8", "replace").replace("\0", "?").split()))
 
 

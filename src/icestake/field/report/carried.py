@@ -13,7 +13,7 @@ from icestake.field.export import route_layer, stop_layer
 from icestake.field.gis.earlier import refuse_others_work
 from icestake.field.gis.formats import Layer, write_layers
 from icestake.field.ground import Ground
-from icestake.field.handheld_map import read_handheld_map, with_bars
+from icestake.field.handheld_map import office_file, read_handheld_map
 from icestake.field.printed import bullets, image, refuse_other_page, table, tag, write_page
 from icestake.field.report.charts import overview
 from icestake.field.routing.trip import Stop, Trip
@@ -45,7 +45,7 @@ def write_briefing(
         way.unlink(missing_ok=True)
     except OSError as error:
         raise UserError(f"cannot write the briefing to {out}: {error.strerror}") from error
-    with_bars(survey, ground).model_copy(update={"box": survey.first_box}).save(bars)
+    office_file(survey, ground).save(bars)
     write_page(page, f"Briefing: {survey.name}", _parts(moment, ground, found, trip, until_s, refusal))
     if not (trip and trip.way):
         return [page, bars]

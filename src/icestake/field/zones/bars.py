@@ -1,6 +1,7 @@
 """Ground that is closed on evidence. It stays so until its links are back, or while a crew's inspection lifts it."""
 
 from collections.abc import Sequence
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
@@ -98,6 +99,15 @@ def bars_over(ground: shapely.Geometry, links: Histories, xy: np.ndarray) -> lis
     """For ground whose only evidence is the growth of the links on it."""
     middles = (xy[links.a] + xy[links.b]) / 2
     return [Bar(each, -np.inf, np.flatnonzero(shapely.contains_xy(each, *middles.T))) for each in polygons_of(ground)]
+
+
+def amid(bars: Sequence[Bar], ground: shapely.Geometry) -> list[Bar]:
+    """Those that have this ground on most sides."""
+    rims = shapely.buffer(np.array([bar.area for bar in bars], object), 2.0, quad_segs=1)
+    corners, owner = shapely.get_coordinates(shapely.segmentize(rims, 20.0), return_index=True)
+    shapely.prepare(ground)
+    inside = np.bincount(owner, shapely.contains_xy(ground, *corners.T) - 0.5, len(bars))
+    return list(compress(bars, inside > 0))
 
 
 class Lifts(NamedTuple):
