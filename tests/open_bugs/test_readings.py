@@ -40,7 +40,9 @@ def test_a_wiped_stake_whose_frames_collide_takes_six_submissions_in_20_rounds(r
     net = Ledgers([(0, 1)], loss=0)
     asker, peer = net.nodes
     net.run(70)
-    asker.ledger = Ledger(asker.address, asker.disk, ROUND_S, net.t_s, Means(loss=0.76, shared_bps=2000.0))
+    asker.ledger = Ledger(
+        asker.address, asker.disk, ROUND_S, net.t_s, Means(loss=0.76, shared_bps=2000.0), is_restart=True
+    )
     codes = [outcome(net, asker, peer, f"{number:036}", rounds=3) for number in range(6)]
     assert codes[0] == 0
     expect_failure(request, "for 25 rounds it keeps 85% of its room for readings that may yet come back")

@@ -64,7 +64,8 @@ class Net:
             self.disks[name] = MemoryDisk(name)
         told = name, 0.0, BOX, ROUND_S, self.sheet, self.without, self._replayed
         marking = {"mark": self.marks.get(name), "needs_mark": self.needs_marks}
-        config = StakeConfig(*told, **marking, just_planted=name not in self.stakes)
+        is_new = name not in self.stakes
+        config = StakeConfig(*told, **marking, is_new=is_new, was_silent=is_new)
         self.stakes[name], self._inboxes[name] = Stake(config, self.disks[name], self.rounds * ROUND_S), []
         if not self.gps:  # nothing else could, and it would take no reading
             self.stakes[name].clock._prove()

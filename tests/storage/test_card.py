@@ -36,7 +36,7 @@ def card(path, survey="ours"):
 
 def after_a_boot(path, survey="ours"):
     with card(path, survey) as disk:
-        Ledger(disk.owner, disk, 60.0, 600.0)
+        Ledger(disk.owner, disk, 60.0, 600.0, is_restart=True)
         disk.commit(Changes(evidence_s=600.0))
     return set(read_entries(path))
 
@@ -176,6 +176,6 @@ def test_a_lone_hosts_reading_outlives_a_power_cut_that_spoils_32_kib(tmp_path, 
             spoil_block(f"{copy}{ending}", ends[ending] - block * BLOCK_BYTES, b"\xff")
     assert sorted(salvage(copy)[0]) == sorted(READINGS)
     with closing(LoneHostDisk(copy)) as disk:
-        Ledger(disk.owner, disk, 60.0, 600.0)
+        Ledger(disk.owner, disk, 60.0, 600.0, is_restart=True)
         disk.commit(Changes(evidence_s=600.0))
     assert sorted(read_disk(copy)) == sorted(READINGS)

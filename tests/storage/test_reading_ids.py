@@ -57,7 +57,7 @@ def test_readings_of_two_lives_at_one_second_have_two_ids():
 def test_a_crew_gets_the_copy_of_an_earlier_lifes_reading_of_the_same_second():
     old, new = taken_on(MemoryDisk("a"), 54.71), taken_on(disk := MemoryDisk("a"), 54.47)
     disk.commit(Changes(enter=[Entry(KEEPER, old)]))
-    assert sorted(Ledger(A, disk, 60.0, 600.0).uncollected()[0]) == [new, old]
+    assert sorted(Ledger(A, disk, 60.0, 600.0, is_restart=True).uncollected()[0]) == [new, old]
 
 
 @pytest.mark.parametrize("is_file", [False, True])

@@ -22,7 +22,7 @@ def test_ranging_returns_the_newest_reading_so_far_once_and_with_its_age(tmp_pat
     assert [wake.t_s - wake.ranges_m[0].age_s for wake in taken] == pytest.approx([0, 60, 300])
 
 
-@pytest.mark.parametrize(("joined_s", "ranges_m"), [(60, [10, 11, 12]), (120, [12])])
+@pytest.mark.parametrize(("joined_s", "ranges_m"), [(0, [10, 11, 12]), (60, [11, 12]), (120, [12])])
 def test_a_host_that_joins_a_run_hands_out_no_row_that_an_earlier_life_may_have(tmp_path, joined_s, ranges_m):
     scenario = surveyed(tmp_path, 2, [(0, 0, 1, 10), (120, 0, 1, 11), (121, 0, 1, 12)], duration_s=420)
     emulator, asked = Emulator(scenario), [[int(scenario.addresses[1])]]

@@ -49,7 +49,8 @@ def _rehearse() -> Script:
     hop_noise(np.zeros(8, complex), 1.0)  # only stakes at a neck do
     strain.shown(0j, empty, new_clouds(1, 1), np.zeros(0), 1.0)  # only stakes whose links leave their trends do
     configs = [
-        StakeConfig(f"rehearsal {i}", 0.0, _BOX, 60.0, DataSheet(), just_planted=True) for i in range(len(_PLACES))
+        StakeConfig(f"rehearsal {i}", 0.0, _BOX, 60.0, DataSheet(), is_new=True, was_silent=True)
+        for i in range(len(_PLACES))
     ]
     stakes = [Stake(config, MemoryDisk(config.id), 0.0) for config in configs]
     place_of = {stake.address: place for stake, place in zip(stakes, _PLACES, strict=True)}

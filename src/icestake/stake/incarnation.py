@@ -16,9 +16,10 @@ from icestake.stake.integrity.last_move import keep_move
 from icestake.stake.integrity.severed_links import SeveredLinks
 from icestake.stake.ledger.capacity import means_of
 from icestake.stake.ledger.disk import Disk
-from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS, Ledger
+from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.ledger.records import tag
 from icestake.stake.model import Model
+from icestake.stake.past import Past
 from icestake.stake.ports import Estimate, Explanation, Fix, Frame, Output, Reading, StakeConfig, address
 from icestake.stake.radio import wire
 from icestake.stake.radio.budget import Supply
@@ -57,6 +58,7 @@ class Incarnation:
         alarms: Alarms,
         planner: Planner,
         relay: Relay,
+        past: Past,
         move: Move | None = None,
     ) -> None:
         self._transmitter, budget = transmitter, transmitter.budget
@@ -80,9 +82,8 @@ class Incarnation:
         self._framer = framer = wire.Framer(own, boot, altitude, seed, payload, radio.frame_overhead_bytes)
         self.deframer = wire.Deframer(own, seed, memory_s=4 * trip_s)
         self._outbox = outbox = Outbox(budget.supply is not Supply.AMPLE)
-        self.ledger = ledger = Ledger(
-            own, disk, model.round_s, now_s, means_of(radio, budget, framer, model.round_s, trip_s, config.replayed)
-        )
+        means = means_of(radio, budget, framer, model.round_s, trip_s, config.replayed)
+        self.ledger = ledger = Ledger(own, disk, model.round_s, now_s, means, past.may_be_known)
         self._speaker = Speaker(framer, budget, outbox, ledger, timetable)
         self.neighbours = neighbours = Neighbours(own, altitude, model)
         self._crowd = Crowd(neighbours, ledger, opens_all=has_windows(model))
@@ -90,21 +91,20 @@ class Incarnation:
         vigil = Vigil(neighbours, ledger.means, budget, self._speaker, model)
         mark = config.mark if config.mark and config.mark.t_s > self._moved_s else None
         self.anchors = anchors = Anchors(neighbours, outbox, model, first_frame_id, mark)
-        anchors.station.mark.demand(config)
-        anchors.beacons.has_restarted = not config.just_planted
+        anchors.station.mark.demand(config, past.is_new)
+        anchors.beacons.has_restarted = not config.was_silent
         self._failure_detector = FailureDetector(
             neighbours, anchors.beacons, outbox, alarms, disk, model, None if move else now_s
         )
         if not model.replayed:
             relay.subscribe(anchors.disputes.flood, self._hear_disputes)
-        blank_s = now_s if ledger.evidence_s is None and now_s >= FIRST_BOOT_ROUNDS * model.round_s else None
-        if clock.timer_s and not move:  # it booted at another time, so it has yet to learn how long it was away
+        blank_s = now_s if ledger.evidence_s is None and past.may_be_known else None
+        if past is Past.UNKNOWN or (clock.timer_s and not move):  # its boot could not tell how long it was away
             newest = ledger.recall(1)
             note_hole(disk, newest[-1].t_s if newest else 0.0, now_s)
             blank_s = blank_s if newest else now_s
-        wipe = blank_s, config.just_planted or config.is_new
-        past = self._failure_detector.unheard, move is not None, *wipe, anchors.frame.joined_lists
-        self._mapper = Mapper(neighbours, alarms, budget, disk, model, seed, "map" not in without, *past)
+        known = self._failure_detector.unheard, move is not None, blank_s, past.is_new, anchors.frame.joined_lists
+        self._mapper = Mapper(neighbours, alarms, budget, disk, model, seed, "map" not in without, *known)
         self._mapper.is_unproven = anchors.beacons.has_unproven
         relay.subscribe(self._mapper.sweeper.flood, self._mapper.sweeper.hear_bookings)
         watchers = self._ranger, vigil, Pings(budget, model), self._failure_detector, self._mapper
@@ -114,7 +114,9 @@ class Incarnation:
         self._use(ledger.recall(KEPT_READINGS))
         ledger.copies.hears = anchors.frame.is_listed
         ledger.copies.is_lost = alarms.is_lost
-        self.locator = locator = Locator(neighbours, anchors, outbox, ledger, alarms, disk, model, without, now_s, move)
+        self.locator = locator = Locator(
+            neighbours, anchors, outbox, ledger, alarms, disk, model, without, now_s, past, move
+        )
         self.belief, self.displacement, self._isolation = locator.belief, locator.displacement, locator.isolation
         if not model.replayed:
             relay.subscribe(locator.slips.flood, self._hear_of_slips)

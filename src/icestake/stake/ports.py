@@ -154,8 +154,9 @@ class StakeConfig:
     survey: str = ""  # its name, start and CRS, which keep it apart from others on the same channel
     is_gateway: bool = False  # it has an uplink to the office
     head_start: bool = True  # its budget may run ahead after its planting, so a later life may have to repay that
-    just_planted: bool = False  # told at one boot alone: it has sent nothing for an hour
-    is_new: bool = False  # likewise: no earlier life has ranged from its place. `just_planted` implies it
+    was_silent: bool = False  # told at one boot alone: it has sent nothing for an hour, which earns the head start
+    is_new: bool = False  # likewise, the word of planting: no earlier life has ranged from its place
+    saw_start: bool = False  # likewise: by its own clock, it was on and waiting when the survey began
     # It believes only receipts that the office has sealed with this. Empty: nobody can forge any, as in a run.
     receipt_key: bytes | None = b""  # None: anybody can, so no receipt makes it let go of a reading
     mark: Mark | None = None

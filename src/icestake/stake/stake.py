@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from dataclasses import replace
 
+from icestake.stake import past
 from icestake.stake.bootstrap.anchors import Anchors
 from icestake.stake.bp.belief import Belief
 from icestake.stake.clock.timekeeper import Timekeeper
@@ -11,7 +12,6 @@ from icestake.stake.flood.relay import Relay
 from icestake.stake.incarnation import Incarnation
 from icestake.stake.integrity.displacement import Move
 from icestake.stake.ledger.disk import Disk
-from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS
 from icestake.stake.model import model_of
 from icestake.stake.ports import Explanation, Fix, Frame, Gauges, Mark, Output, Reading, Sleep, StakeConfig, address
 from icestake.stake.radio.bucket import first_time_s
@@ -37,8 +37,9 @@ class Stake:
     def __init__(self, config: StakeConfig, disk: Disk, now_s: float) -> None:
         model = model_of(config.sheet, config.box, config.round_s, config.replayed)
         self.address, self.alarms = address(config.id), Alarms()
+        found = past.found_on(disk)
         self._clock = Timekeeper(model, disk, self.address, now_s, first_time_s(config))
-        is_restart = self._clock.now_s >= FIRST_BOOT_ROUNDS * config.round_s
+        self.past = past.at_boot(found, config, self._clock.now_s)  # of its current life
         self._altitude_m: float | None = None  # by a live altimeter
         self._transmitter = Transmitter(config, self._clock.budget_s)
         self._budget = self._transmitter.budget
@@ -46,12 +47,12 @@ class Stake:
         self._duplicates = Duplicates(config.sheet.radio)
         self._exchange_bytes = config.sheet.ranging.exchange_bytes
         self._relay = Relay(model, self._budget, self.seed, self.address)
-        self._reporter = Reporter(config, model, self._budget, self._relay, disk, is_restart)
+        self._reporter = Reporter(config, model, self._budget, self._relay, disk, self.past.may_be_known)
         self._planner = Planner(config, model, self._budget.agenda, self._clock.now_s)
         self.timetable = self._planner.timetable
         self._set_aside: tuple[Sequence[Frame], Sequence[Fix]] | None = None  # at brief wakes, for the next full one
         self._lasting = config, model, disk, self._clock, self._transmitter, self.alarms, self._planner, self._relay
-        self.life = Incarnation(*self._lasting)
+        self.life = Incarnation(*self._lasting, self.past)
 
     @property
     def now_s(self) -> float:
@@ -205,7 +206,8 @@ class Stake:
         for about, kind in sorted(self.alarms.standing):
             self.alarms.set(about, kind, False)
         self._planner.begin_life()
-        ended, self.life = self.life, Incarnation(*self._lasting, move)
+        self.past = past.after(self.past, self._lasting[0])
+        ended, self.life = self.life, Incarnation(*self._lasting, self.past, move)
         self.life.locator.publisher.beyond_m = ended.locator.publisher.beyond_m  # or its circle would shrink
         self.life.notes.append(why)
         if self._altitude_m is not None:

@@ -12,7 +12,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS
 from icestake.stake.ports import ADDRESS_BYTES, Fix, Frame, Gauges, Logged, Pattern, Sleep, frames_of
 from icestake.stake.radio.bucket import can_sprint
 from icestake.world import lifecycle, schedule
@@ -125,7 +124,7 @@ class Emulator:
 
     def join(self, t_s: float) -> None:
         """Takes up a run in progress. An earlier life may have handed out a field log's rows so far, so they wait."""
-        if isinstance(self._links, FieldLinks) and t_s >= FIRST_BOOT_ROUNDS * self._round_s:
+        if isinstance(self._links, FieldLinks) and t_s > 0:
             self._links.doubted_s = t_s
         self._switch_on(t_s)
         self._switches = deque(

@@ -9,8 +9,10 @@ import pytest
 
 from icestake.engines import firmware
 from icestake.engines.device import planting, station
+from icestake.engines.device.config import load_config
 from icestake.engines.device.notice import NONE
 from icestake.engines.device.radio import pack
+from icestake.engines.device.start import Start
 from icestake.engines.device.trickle import Trickle
 from icestake.stake.radio.bucket import RUSH_S, WINDOW_S
 from icestake.stake.stake import Stake
@@ -83,6 +85,15 @@ def test_a_stake_without_a_head_start_is_told_once_that_it_is_new(path, boot, mo
 @pytest.mark.parametrize(("clock_s", "budget_s"), [(-3700.0, 0), (-3500.0, RUSH_S)])
 def test_an_hour_of_waiting_for_the_start_is_as_good(boot, clock_s, budget_s):
     assert boot(clock_s) == budget_s
+
+
+@pytest.mark.parametrize(("clock_s", "step_s", "is_seen"), [(-30, 0, True), (30, 0, False), (-30, 9e5, False)])
+def test_a_stake_has_seen_the_start_only_if_its_timer_took_it_there(path, clock_s, step_s, is_seen):
+    path.write_text(SAFE + CONFIG)
+    clock = SimpleNamespace(now_s=lambda: clock_s, timer_s=lambda: 500.0, speedup=1.0)
+    start = Start(load_config(path), clock, has_run=False)
+    clock.now_s, clock.timer_s = lambda: clock_s + 200 + step_s, lambda: 700.0  # it has compiled meanwhile
+    assert start.early_s() < 0 and start.was_seen == is_seen
 
 
 def test_a_file_without_the_key_neither_takes_a_head_start_nor_repays_one(path, boot):

@@ -25,6 +25,7 @@ from icestake.engines.device.config import load_config
 from icestake.engines.device.disk import own_disk
 from icestake.engines.device.port import Port
 from icestake.engines.device.radio import Radio, pack
+from icestake.engines.device.start import Start
 from icestake.engines.device.updates import Updates
 from icestake.engines.device.upkeep import put_back
 from icestake.errors import LaterError, UserError
@@ -265,7 +266,7 @@ class Script:
             self.port = port
             self.radio = Radio(port, config.told, self)
             running = station.Station(config, self, self.radio, None, listener, altimeter)
-            running.await_start(has_run)
+            running.await_start(Start(config, self, has_run))
             with pytest.raises(KeyboardInterrupt):
                 running.live(lambda now_s: setattr(self, "boot_s", now_s) or self, publish)
 

@@ -11,6 +11,7 @@ import os
 import time
 
 from icestake.engines.script import Script
+from icestake.stake import past
 from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.ports import (
     ADDRESS_BYTES,
@@ -36,7 +37,8 @@ def warm_up():
 class Stake:
     def __init__(self, config, disk, now_s):
         self._config, self._address, self._boot_s = config, address(config.id), now_s
-        self._ledger = Ledger(self._address, disk, config.round_s, now_s)
+        is_restart = past.at_boot(past.found_on(disk), config, now_s).may_be_known
+        self._ledger = Ledger(self._address, disk, config.round_s, now_s, is_restart=is_restart)
         self._budget = Budget(config.sheet.radio, config.round_s, now_s)
         self._peers, self._wakes = [], 0
         if config.id == "slow to boot":

@@ -41,9 +41,8 @@ class Node:
         self.notes: list[str] = []
 
     def boot(self, t_s: float, room: int, trip_s: float) -> None:
-        self.ledger = Ledger(
-            self.address, self.disk, ROUND_S, t_s + self.clock_error_s, Means(room, trip_s, batch_room=room)
-        )
+        means, is_restart = Means(room, trip_s, batch_room=room), t_s > 0
+        self.ledger = Ledger(self.address, self.disk, ROUND_S, t_s + self.clock_error_s, means, is_restart)
         self.budget = Budget(RadioSheet(), ROUND_S, t_s + self.clock_error_s)
         self.inbox: list[tuple[float, int, bytes]] = []
         self.fresh: Counter[str] = Counter()  # in this life

@@ -102,7 +102,7 @@ def test_collected_readings_get_no_spares():
 def test_spares_last_through_a_restart_and_are_handed_to_a_crew_which_frees_their_room(tmp_path):
     path, readings = disk_path(tmp_path, "own"), [Reading(A, B, 30.0, 41.5, "key"), Reading(B, A, 20.0, 41.25)]
     assert told(Ledger(OWN, SqliteDisk(path), ROUND_S, 0.0), readings) == ([], [], [])
-    ledger = Ledger(OWN, SqliteDisk(path), ROUND_S, 600.0)
+    ledger = Ledger(OWN, SqliteDisk(path), ROUND_S, 600.0, is_restart=True)
     assert told(ledger, readings[1:], now_s=660.0).notes == []
     handed, mark = ledger.uncollected()
     assert sorted(handed) == sorted(readings) == sorted(read_disk(path))

@@ -101,7 +101,7 @@ def test_a_reading_is_used_only_once_it_is_acknowledged(supply, restart):
     asker.measured(b, 0.0, 50.0)
     assert asker.sync(0.0).fresh == []
     if restart:
-        asker = Ledger(a, disk, ROUND_S, 10.0, Means(supply=supply))
+        asker = Ledger(a, disk, ROUND_S, 10.0, Means(supply=supply), is_restart=True)
     assert asker.recall(per_link=6) == []
     assert asker.may_range([b], 20.0) == set()
     peer.hear(a, asker.compose(20.0, 200), 21.0)
@@ -128,7 +128,7 @@ def test_an_unanswered_reading_holds_up_more_ranging_the_scarcer_the_supply(supp
 def test_a_logs_row_that_an_earlier_release_dated_by_its_wake_is_not_stored_again(row_s, range_m, count):
     a, b, disk = address("a"), address("b"), MemoryDisk("a")
     disk.commit(Changes(add=[Reading(b, a, 300.0, 50.0)]))
-    ledger = Ledger(a, disk, ROUND_S, 3600.0, Means(twins=Twins(RadioSheet())))
+    ledger = Ledger(a, disk, ROUND_S, 3600.0, Means(twins=Twins(RadioSheet())), is_restart=True)
     ledger.record(Reading(a, b, row_s, range_m))
     ledger.sync(3600.0)
     assert len(disk.log(b)) == count
@@ -142,7 +142,9 @@ def test_a_logs_row_that_an_earlier_release_had_yet_to_deliver_is_not_stored_aga
     asker.disk.commit(Changes(enter=[Entry(peer.address, Reading(asker.address, peer.address, 220.0, 50.0), True)]))
     for life in range(1 + restarts):
         for node in net.nodes:
-            node.ledger = Ledger(node.address, node.disk, ROUND_S, net.t_s, Means(twins=Twins(RadioSheet())))
+            node.ledger = Ledger(
+                node.address, node.disk, ROUND_S, net.t_s, Means(twins=Twins(RadioSheet())), net.t_s > 0
+            )
         peer.ledger.record(Reading(peer.address, asker.address, 0.0, 50.0))
         net.run(3 if life < restarts else 100 if loss else 30)
     assert len(asker.held()) == len(peer.held()) == 1

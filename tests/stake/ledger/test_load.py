@@ -223,7 +223,7 @@ def test_a_radio_that_could_not_repeat_one_reading_often_enough_takes_none_and_s
 def test_a_holder_that_restarts_during_a_refill_knows_from_the_stamp_how_late_it_is(rounds, pressed):
     disk, now_s = MemoryDisk("hub"), 600.0 + rounds * ROUND_S
     disk.commit(Changes(add=[Reading(PEERS[0], HUB, float(t_s), 40.0) for t_s in range(50)]))
-    ledger = Ledger(HUB, disk, ROUND_S, now_s)
+    ledger = Ledger(HUB, disk, ROUND_S, now_s, is_restart=True)
     ledger.hear(PEERS[0], WIPED, now_s)
     ledger.sync(now_s)
     assert ledger.load.pressed == pressed
@@ -231,7 +231,10 @@ def test_a_holder_that_restarts_during_a_refill_knows_from_the_stamp_how_late_it
 
 @pytest.mark.parametrize(("round_bytes", "waits"), [(140.0, False), (29.0, True)])
 def test_on_a_scarce_radio_the_map_waits_while_a_wiped_stake_asks_for_its_readings(round_bytes, waits):
-    assert Ledger(HUB, MemoryDisk("hub"), ROUND_S, 600.0, Means(round_bytes=round_bytes)).load.needs_air == waits
+    assert (
+        Ledger(HUB, MemoryDisk("hub"), ROUND_S, 600.0, Means(round_bytes=round_bytes), is_restart=True).load.needs_air
+        == waits
+    )
 
 
 @pytest.mark.parametrize(("bandwidth_bps", "is_hushed"), [(2000.0, False), (250.0, True)])
@@ -245,7 +248,7 @@ def test_where_frames_collide_a_few_stakes_are_a_crowd_if_they_fill_a_slow_chann
 
 @pytest.mark.parametrize(("now_s", "refusal"), [(660.0, LaterError), (3660.0, CollectFirstError)])
 def test_a_wiped_stake_refuses_no_key_for_good_that_its_full_peer_may_yet_give_back(now_s, refusal):
-    ledger = Ledger(HUB, MemoryDisk("hub"), ROUND_S, 600.0)
+    ledger = Ledger(HUB, MemoryDisk("hub"), ROUND_S, 600.0, is_restart=True)
     ledger.hear(PEERS[0], wire.pack_notice(0.9, refilling=False), now_s)
     ledger.sync(now_s)
     with pytest.raises(refusal):
@@ -258,7 +261,7 @@ def test_nor_does_one_whose_disk_may_be_old(later_s, refusal, is_full_itself):
     disk, now_s = MemoryDisk("hub"), 600.0 + 50 * ROUND_S + later_s
     count = 200 if is_full_itself else 1
     disk.commit(Changes(add=[Reading(HUB, PEERS[0], float(n), 40.0, f"{n:036}") for n in range(count)]))
-    ledger = Ledger(HUB, disk, ROUND_S, 600.0)
+    ledger = Ledger(HUB, disk, ROUND_S, 600.0, is_restart=True)
     ledger.hear(PEERS[0], b"" if is_full_itself else wire.pack_notice(0.9, refilling=False), now_s)
     ledger.sync(now_s)
     with pytest.raises(refusal):
@@ -279,8 +282,8 @@ def test_an_old_disk_does_not_revive_a_submission_that_was_refused():
     )
     for start_s in (600.0, 6000.0):  # the second time from a backup, after a collection
         (disk := MemoryDisk("hub")).commit(waiting)
-        asked = Ledger(peer, full, ROUND_S, start_s)
-        talk([(HUB, Ledger(HUB, disk, ROUND_S, start_s)), (peer, asked)], start_s)
+        asked = Ledger(peer, full, ROUND_S, start_s, is_restart=True)
+        talk([(HUB, Ledger(HUB, disk, ROUND_S, start_s, is_restart=True)), (peer, asked)], start_s)
         asked.collected(asked.uncollected()[1])
         is_kept.append(bool(disk.find("tape") or full.find("tape")))
     assert is_kept == [False, False]
@@ -321,9 +324,9 @@ def test_a_refill_goes_on_after_its_giver_restarts_from_where_it_was():
     (first,) = sent_to(ledger, PEERS[0], 600.0)
     ledger.hear(PEERS[0], WIPED + wire.pack_answers({first.code: Reply.HELD}, 40)[0], 660.0)
     ledger.sync(660.0)
-    (batch,) = sent_to(Ledger(HUB, ledger._disk.copy(), ROUND_S, 720.0), PEERS[0], 720.0, room=200)
+    (batch,) = sent_to(Ledger(HUB, ledger._disk.copy(), ROUND_S, 720.0, is_restart=True), PEERS[0], 720.0, room=200)
     assert sorted(reading.t_s for reading in (*first.readings, *batch.readings)) == list(range(40))
-    assert not sent_to(Ledger(HUB, ledger._disk.copy(), ROUND_S, 60_000.0), PEERS[0], 60_000.0)
+    assert not sent_to(Ledger(HUB, ledger._disk.copy(), ROUND_S, 60_000.0, is_restart=True), PEERS[0], 60_000.0)
 
 
 def test_a_refill_keeps_its_age_when_its_taker_restarts_and_then_goes_in_every_round():
@@ -350,5 +353,7 @@ def test_a_refill_goes_on_after_its_giver_restarts_where_frames_collide():
     assert len(first.readings) < 40
     ledger.hear(PEERS[0], WIPED + wire.pack_answers({first.code: wire.Reply.HELD}, 40)[0], 660.0)
     ledger.sync(660.0)
-    batches = sent_to(Ledger(HUB, ledger._disk.copy(), ROUND_S, 720.0, COLLIDING), PEERS[0], 720.0, room=200)
+    batches = sent_to(
+        Ledger(HUB, ledger._disk.copy(), ROUND_S, 720.0, COLLIDING, is_restart=True), PEERS[0], 720.0, room=200
+    )
     assert sum(len(each.readings) for each in (first, *batches)) == 40

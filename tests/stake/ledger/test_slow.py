@@ -72,7 +72,10 @@ def test_on_a_slow_channel_a_wiped_stake_leaves_more_rounds_to_others_than_one_t
         ledger.sync(720.0)
         return sum(not ledger.load.sits_out(number * ROUND_S) for number in range(12, 60))
 
-    assert (turns(hub(30, means=SLOW)), turns(Ledger(HUB, MemoryDisk("hub"), ROUND_S, 600.0, SLOW))) == (12, 8)
+    assert (
+        turns(hub(30, means=SLOW)),
+        turns(Ledger(HUB, MemoryDisk("hub"), ROUND_S, 600.0, SLOW, is_restart=True)),
+    ) == (12, 8)
 
 
 def offered(ledger: Ledger, now_s: float) -> tuple[list[Reading], list]:
@@ -114,7 +117,7 @@ def test_a_slow_channel_whose_budget_pays_for_too_few_tries_takes_no_reading_and
 def test_on_a_cramped_channel_one_restart_has_every_unheard_peer_refilled_though_the_air_has_room():
     disk = MemoryDisk("hub")
     disk.commit(Changes(add=[Reading(HUB, peer, 60.0 * n, 40.0 + n) for peer in PEERS[:2] for n in range(6)]))
-    ledger = Ledger(HUB, disk, ROUND_S, 600.0, CRAMPED)
+    ledger = Ledger(HUB, disk, ROUND_S, 600.0, CRAMPED, is_restart=True)
     ledger.hear(PEERS[2], WIPED, 600.0)
     ledger.sync(600.0)
     ledger.sync(840.0)
@@ -122,7 +125,7 @@ def test_on_a_cramped_channel_one_restart_has_every_unheard_peer_refilled_though
 
 
 def test_a_wiped_stake_among_few_on_a_slow_channel_sits_out_no_round_and_goes_on_announcing_itself():
-    ledger, spoke = Ledger(HUB, MemoryDisk("hub"), ROUND_S, 600.0, CRAMPED), 0
+    ledger, spoke = Ledger(HUB, MemoryDisk("hub"), ROUND_S, 600.0, CRAMPED, is_restart=True), 0
     for now_s in (600.0 + number * ROUND_S for number in range(45)):
         for peer in PEERS[:5]:
             ledger.hear(peer, wire.pack_notice(0.0, refilling=True), now_s)

@@ -18,9 +18,9 @@ def test_only_a_stake_that_is_told_of_its_planting_takes_it_and_only_once(clock_
     def budget_s(disk, **told):
         return Stake(StakeConfig("a", 0.0, BOX, ROUND_S, SHEET, **told), disk, clock_s).clock.budget_s
 
-    assert budget_s(disk := MemoryDisk("a"), just_planted=True) == 0
-    assert budget_s(disk, just_planted=True) == budget_s(MemoryDisk("a")) == given_s(SHEET.radio, ROUND_S) == 200
-    assert budget_s(MemoryDisk("a"), just_planted=True, head_start=False) == WINDOW_S
+    assert budget_s(disk := MemoryDisk("a"), was_silent=True) == 0
+    assert budget_s(disk, was_silent=True) == budget_s(MemoryDisk("a")) == given_s(SHEET.radio, ROUND_S) == 200
+    assert budget_s(MemoryDisk("a"), was_silent=True, head_start=False) == WINDOW_S
 
 
 @pytest.mark.parametrize("disk", ["empty", "keep"])

@@ -59,7 +59,7 @@ def test_a_stake_that_is_planted_among_settled_ones_has_its_place_within_two_min
 @pytest.mark.parametrize(
     "told",
     [
-        {"just_planted": False},
+        {"was_silent": False},
         {"head_start": False},
         {"replayed": True},
         {"round_s": 20.0},
@@ -73,14 +73,16 @@ def test_a_stake_sprints_only_if_it_has_the_bytes_and_the_air(told):
         (stake := Stake(config, MemoryDisk("a"), 0.0)).listen(1.0, [], [], 1.0)
         return (sleep := stake.speak([]).sleep) and sleep.wake_s - 1.0
 
-    config = StakeConfig("a", 0.0, BOX, ROUND_S, SHEET, just_planted=True)
+    config = StakeConfig("a", 0.0, BOX, ROUND_S, SHEET, is_new=True, was_silent=True)
     assert sleep_s(config) == ROUND_S / 8
     assert (sleep_s(config := replace(config, **told)) or config.round_s) > config.round_s / 4
 
 
 @pytest.mark.parametrize(("others", "is_quick"), [(2, True), (3, False)])
 def test_where_frames_collide_a_late_stake_sprints_until_it_has_company(others, is_quick):
-    config = StakeConfig("a", 0.0, BOX, ROUND_S, replace(SHEET, radio=RadioSheet(collisions=True)), just_planted=True)
+    config = StakeConfig(
+        "a", 0.0, BOX, ROUND_S, replace(SHEET, radio=RadioSheet(collisions=True)), is_new=True, was_silent=True
+    )
     sprint = Sprint(config, 9000.0, has_windows=False, may_sleep=True)
     assert ROUND_S / 8 <= sprint.sleep(0.0).wake_s < ROUND_S / 6
     newcomers = [Peer(each, each, 0, Message(each, 0, 0.0, 0, b"")) for each in range(others)]

@@ -1,5 +1,6 @@
 """Whether a stake whose clock is before the survey's start was switched on early, or has a wrong clock."""
 
+import math
 from collections.abc import Sequence
 from datetime import UTC, datetime
 
@@ -23,6 +24,21 @@ class Start:
         seed = wire.survey_seed(model_of(told.sheet, told.box, told.round_s), told.survey)
         self._deframer = wire.Deframer(address(told.id), seed, told.round_s)
         self._running: set[int] = set()
+        self._round_s = told.round_s
+        self._due_s = math.inf  # by the timer, as of the last look at a clock that was before the start
+        self.early_s()
+
+    def early_s(self) -> float:
+        """How long it is until the start, by the clock."""
+        if (early_s := -self._clock.now_s()) >= 0:
+            self._due_s = self._clock.timer_s() + early_s
+        return early_s
+
+    @property
+    def was_seen(self) -> bool:
+        """Whether the start came while this program ran. A clock that was set forward past it shows nothing."""
+        now_s = self._clock.now_s()
+        return now_s >= 0 and abs(self._clock.timer_s() - self._due_s - now_s) < self._round_s
 
     def hear(self, frames: Sequence[Frame]) -> None:
         self._running.update(each.sender for each in self._deframer.messages(frames) if each.tick)

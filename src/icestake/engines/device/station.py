@@ -35,10 +35,9 @@ from icestake.engines.device.upkeep import first_listener, put_back
 from icestake.engines.device.vetting import vet
 from icestake.engines.secret import Signer
 from icestake.office.spool import RECEIPTS_FOLDER
-from icestake.stake.clock import logbook
 from icestake.stake.clock.slew import QUEUE_S
 from icestake.stake.ledger.disk import DiskError
-from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS
+from icestake.stake.past import Past, found_on
 from icestake.stake.ports import DAY_S, Frame, Gauges, Mark, MarkFinding, Pattern, Relaying, Sleep, StakeLike
 from icestake.stake.radio.bucket import WINDOW_S, can_sprint
 from icestake.world.dozing import check_sleep
@@ -69,6 +68,7 @@ def _run_until_changed(updates: Updates, clock: Clock, publish: Publish | None, 
     secret = config.read_secret()
     with ExitStack() as stack:
         disk = stack.enter_context(own_disk(config))
+        start = Start(config, clock, has_run=(found := found_on(disk)) is Past.KEPT)
         log.info("stake %r is starting on %s; its first start compiles for a minute or more", config.told.id, disk.path)
         from icestake.engines.firmware import Stake, warm_up  # slow, so every refusal comes first
 
@@ -92,17 +92,18 @@ def _run_until_changed(updates: Updates, clock: Clock, publish: Publish | None, 
         station.count_syncs = lambda: disk.syncs
         station.outlets = Outlets(config, clock.speedup)
         _tell_systemd(b"READY=1")
-        silent_s = station.await_start(has_run := logbook.has_entry(disk))
+        silent_s = station.await_start(start)
         is_new, was_silent = take_word(config)
-        told = replace(fitting_its_disk(config, disk), just_planted=was_silent or silent_s >= WINDOW_S, is_new=is_new)
-        if not (has_run or is_new) and clock.now_s() >= FIRST_BOOT_ROUNDS * told.round_s:
+        was_silent |= start.was_seen and silent_s >= WINDOW_S
+        told = replace(fitting_its_disk(config, disk), is_new=is_new, saw_start=start.was_seen, was_silent=was_silent)
+        if found is Past.EMPTY and not (is_new or start.was_seen):
             log.warning("its disk is empty, and it was not told with --planted that it is new, so it counts as wiped")
         if told.receipt_key is None and config.office_key:
             log.warning("its file has no receipt_key of its own, so it keeps all readings until a crew collects them")
         if told.number is None:
             log.warning("its file has no number, so it tells the office nothing; write it again with `stake --write`")
 
-        station.is_prompt = told.just_planted and can_sprint(told.sheet.radio, told.round_s)
+        station.is_prompt = told.was_silent and can_sprint(told.sheet.radio, told.round_s)
 
         def make_stake(now_s: float) -> Stake:
             station.follow(updates, (stake := Stake(told, disk, now_s)).lend)
@@ -154,12 +155,12 @@ class Station:
         """`live` then returns when the fleet's settings change. `pay` takes bytes out of the stake's budget."""
         self._updates, self._status.updates = (updates, pay), updates.report
 
-    def await_start(self, has_run: bool = False) -> float:
+    def await_start(self, start: Start) -> float:
         """Returns how long it has waited, in silence."""
-        clock, start, began_s = self._clock, Start(self._config, self._clock, has_run), self._clock.timer_s()
+        clock, began_s = self._clock, self._clock.timer_s()
         if clock.now_s() < 0 and not start.why_clock_is_wrong:
             log.info("waiting %.0f s for the survey's start", -clock.now_s() / clock.speedup)
-        while (early_s := -clock.now_s()) > 0:
+        while (early_s := start.early_s()) > 0:
             if why := start.why_clock_is_wrong:
                 log.warning("the clock is %.1f days before the survey's start, but is wrong: %s", early_s / DAY_S, why)
                 break

@@ -16,7 +16,7 @@ LEASE_ROUNDS = 20  # an entry is written at least this often
 UNKNOWN_DOWNTIME_S = 365 * DAY_S  # the longest that is allowed for
 MOST_CLOCK_ERROR_S = 150.0  # clocks that are worse than this are not trusted to agree
 BRIEF_HOLE_S = 600.0  # a disk that is no older can lack only links that had hardly begun, as after any reboot
-_SLOT = "clock"
+SLOT = "clock"
 _ENTRY = struct.Struct("<7d")
 _WAKE = struct.Struct("<2d")
 _LEAD = Slot("clock lead", "<d")
@@ -45,7 +45,7 @@ class Entry(NamedTuple):
 
 def save(disk: Disk, entry: Entry, evidence_s: float | None = None) -> None:
     data = _ENTRY.pack(*entry)
-    slots = [(_SLOT, data + zlib.crc32(data).to_bytes(4, "little"))]
+    slots = [(SLOT, data + zlib.crc32(data).to_bytes(4, "little"))]
     with contextlib.suppress(DiskError):  # the ledger reports a failing disk
         disk.commit(Changes(evidence_s=evidence_s, slots=slots))
 
@@ -68,14 +68,10 @@ def stored_evidence_s(disk: Disk) -> float | None:
 
 def _load(disk: Disk) -> Entry | None:
     with contextlib.suppress(DiskError):
-        data = disk.slot(_SLOT)
+        data = disk.slot(SLOT)
         if len(data) == _ENTRY.size + 4 and zlib.crc32(data[:-4]).to_bytes(4, "little") == data[-4:]:
             return Entry(*_ENTRY.unpack_from(data))
     return None
-
-
-def has_entry(disk: Disk) -> bool:
-    return _load(disk) is not None
 
 
 def note_wake(disk: Disk, entry_s: float, now_s: float) -> None:

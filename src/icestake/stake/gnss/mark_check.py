@@ -35,10 +35,10 @@ class MarkCheck:
         self.misdated_s = 0.0  # by which the receiver's own time and the stake's differ. Either may be right
         self._is_demanded = False
 
-    def demand(self, config: StakeConfig) -> None:
+    def demand(self, config: StakeConfig, is_new: bool) -> None:
         """A blank disk that has a mark, and no word of its planting, may have lost a proof with its predecessor."""
         self._is_demanded = config.needs_mark
-        self.is_awaited = config.needs_mark and (config.just_planted or not config.mark)
+        self.is_awaited = config.needs_mark and (is_new or not config.mark)
 
     @property
     def standing(self) -> tuple[bool, bool]:

@@ -34,7 +34,7 @@ BOOKING_BYTES = 36  # are held back, so that a booking need not wait for its byt
 YOUNG_ROUNDS = 50  # but not so soon after a boot, when the survey has a use for every byte
 HELD_SHARE = 1 / 6  # nor over that share of the bucket, or the survey could never fill a frame
 WARNED_CELLS, WARNED_ROUNDS = 8.0, 10  # round a link that has grown, until the others along a gap have been ranged
-LATE_ROUNDS = 5  # a life that begins after so many may have had another before it
+LATE_ROUNDS = 5  # the neighbours of a stake that is planted after so many have told their places already
 HEARD_ROUNDS = 2  # an older word does not show that its sweep goes on
 
 
@@ -57,7 +57,7 @@ class Mapper:
         range_lists: Callable[[], bytes] = bytes,
     ) -> None:
         self._neighbours, self._budget, self._model, self._survey = neighbours, budget, model, survey
-        self._is_on, self._standing = is_on, alarms.standing
+        self._is_on, self._is_new, self._standing = is_on, is_new, alarms.standing
         self._amnesia = Amnesia(neighbours, disk, wiped_s, is_new)
         self.vicinity = around = Vicinity(neighbours, model, unheard, Bearings(disk, Grid(model).cell_m, was_moved))
         self._own, self._sender = Standpoint(around, model), frames.Sender(budget, model, survey)
@@ -122,7 +122,7 @@ class Mapper:
         own.review(now_s, estimate)
         if self._reviewed_s == math.inf:
             self._reviewed_s = now_s
-            herald.begin(now_s, is_late=now_s > LATE_ROUNDS * self._model.round_s)
+            herald.begin(now_s, is_late=not self._is_new or now_s > LATE_ROUNDS * self._model.round_s)
         self.read(now_s)
         if now_s >= self._reviewed_s + TELLING_ROUNDS * self._model.round_s:
             self._review(now_s, estimate)

@@ -26,7 +26,6 @@ from icestake.stake.ledger.senders import MAX_SENDERS, News, RollCall, Rota, Sen
 from icestake.stake.ports import Reading
 from icestake.stake.radio.budget import Supply
 
-FIRST_BOOT_ROUNDS = 1.25  # a stake that boots sooner than this has had no time to store anything in an earlier life
 ANNOUNCE_ROUNDS = 2.5  # after it boots or meets someone, a stamped stake sends a frame this often, `Means.tries` times
 HUSHED_ROUNDS = 6  # ... or this seldom, once a crowd knows of a loss
 MAX_BACKLOG = 20  # of readings that await an answer; with more, ranging waits. A poor stake allows none
@@ -46,7 +45,16 @@ class Ledger:
     No method raises because of the disk or of what was heard. `sync` reports such trouble in its notes.
     """
 
-    def __init__(self, own_address: int, disk: Disk, round_s: float, now_s: float, means: Means | None = None) -> None:
+    def __init__(
+        self,
+        own_address: int,
+        disk: Disk,
+        round_s: float,
+        now_s: float,
+        means: Means | None = None,
+        is_restart: bool = False,
+    ) -> None:
+        """It `is_restart` if an earlier life may have stored anything, on this disk or on a neighbour's."""
         self.evidence_s: float | None = None  # the stake keeps it current; it is saved along with other commits
         self.malformed = 0  # sections dropped
         self.idle_until_s = -math.inf
@@ -75,7 +83,7 @@ class Ledger:
         self._taken = True  # something may be waiting for a commit
         self._fresh_from_s = self._unsure_before_s = self._composed_s = -math.inf
         self._stamp, self._announcements, self._composed = b"", 0, 0
-        if now_s >= FIRST_BOOT_ROUNDS * round_s:
+        if is_restart:
             self._begin_life(empty=False)
         if self._attempt(lambda exchange: not exchange.book.tallies) and self._stamp:
             self._begin_life(empty=True)

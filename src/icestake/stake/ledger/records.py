@@ -125,7 +125,7 @@ def code(record: bytes, sender: int, receiver: int) -> bytes:
 
 
 def stamp(boot_s: float, round_s: float, empty: bool = False) -> bytes:
-    """Names one life of a stake. Two lives that each had time to store something never share a half round."""
+    """With its boot number, this names one life of a stake."""
     flags = STAMP_FLAG | _EMPTY_FLAG * empty
     return (flags << 8 | math.floor(2 * boot_s / round_s) & 0x3FFF).to_bytes(STAMP_BYTES, "big")
 

@@ -29,7 +29,7 @@ class News(Enum):
 
 
 class Senders:
-    """A life is a boot number and a stamp. A restart at the very start of the survey shows only in the first."""
+    """A life is a boot number and a stamp. Only a stake that began with the survey, and has run since, has no stamp."""
 
     def __init__(self, round_s: float) -> None:
         self.lives: dict[int, bytes] = {}

@@ -54,7 +54,7 @@ def first_time_s(config: StakeConfig) -> float:
     """Where a blank disk begins. Unless it is told of its planting, it owes all that an earlier life may have taken."""
     if not config.head_start:
         return WINDOW_S
-    return 0.0 if config.just_planted else given_s(config.sheet.radio, config.round_s)
+    return 0.0 if config.was_silent else given_s(config.sheet.radio, config.round_s)
 
 
 class Bucket:

@@ -8,12 +8,12 @@ journal/localization/a-sprint-to-the-first-map.md and journal/radio/a-newcomer-o
 """
 
 from icestake.stake.core.dice import Dice
-from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS
 from icestake.stake.ports import NOTICE_ROUNDS, Sleep, StakeConfig
 from icestake.stake.radio.bucket import can_sprint
 from icestake.stake.radio.neighbours import Neighbours, Peer
 from icestake.stake.radio.outbox import Outbox
 
+COMMON_START_ROUNDS = 1.25  # the stakes that are planted by then begin together, with their radios on
 MOST_ROUNDS = 8  # a stake that has no place by then waits for more than frames
 DONE_WAKES = 4  # in which a stake with all its baselines passes the last ones on
 WELCOME_WAKES = 6  # for a newcomer to range a stake, and to offer that reading twice
@@ -21,13 +21,17 @@ MOST_COMPANY = 2  # of other newcomers, where frames collide
 JITTER = 0.2  # of a quick sleep, or two stakes whose frames once collide would go on colliding
 
 
+def is_common_start(now_s: float, round_s: float) -> bool:
+    return now_s < COMMON_START_ROUNDS * round_s
+
+
 class Sprint:
     def __init__(self, config: StakeConfig, now_s: float, has_windows: bool, may_sleep: bool) -> None:
         """Radios that have windows listen throughout only in a survey's common start."""
         is_able = may_sleep and can_sprint(config.sheet.radio, config.round_s)
-        self._collides, is_common = config.sheet.radio.collisions, now_s < FIRST_BOOT_ROUNDS * config.round_s
+        self._collides, is_common = config.sheet.radio.collisions, is_common_start(now_s, config.round_s)
         is_heard = not self._collides if is_common else not has_windows
-        self._is_own = is_able and is_heard and config.just_planted and config.head_start
+        self._is_own = is_able and is_heard and config.was_silent and config.head_start
         self._may_welcome, self._round_s = is_able and not has_windows, config.round_s
         self._done_wakes = self._welcome_wakes = 0
         self._slept_s = 0.0  # by the timer

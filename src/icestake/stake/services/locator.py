@@ -22,8 +22,9 @@ from icestake.stake.integrity.move_alarm import MoveAlarm
 from icestake.stake.integrity.range_bias import RangeBias
 from icestake.stake.integrity.slip_notice import SlipNotice
 from icestake.stake.ledger.disk import Disk
-from icestake.stake.ledger.ledger import FIRST_BOOT_ROUNDS, Ledger
+from icestake.stake.ledger.ledger import Ledger
 from icestake.stake.model import Model
+from icestake.stake.past import Past
 from icestake.stake.ports import Estimate, Fix
 from icestake.stake.publish.publisher import Publisher
 from icestake.stake.radio.neighbours import Neighbours
@@ -46,6 +47,7 @@ class Locator:
         model: Model,
         without: frozenset[str],
         now_s: float,
+        past: Past,
         move: Move | None,
     ) -> None:
         self._neighbours, self._anchors, self._ledger, self._alarms = neighbours, anchors, ledger, alarms
@@ -60,7 +62,8 @@ class Locator:
             save_checkpoint(disk, now_s, ledger.evidence_s, model, memo := Checkpoint(place=memo.place))
         anchors.station.recall(memo.track, memo.is_proven)
         anchors.beacons.remembered = memo.beacons
-        restarted_s = now_s if now_s >= FIRST_BOOT_ROUNDS * model.round_s else None
+        self._is_later_life = past.may_be_known
+        restarted_s = now_s if past.may_be_known else None
         self.belief = belief = Belief(neighbours, anchors, outbox, model, without, memo.saved)
         move_alarm = move.alarm if move else MoveAlarm(model, memo.place, now_s)
         self.displacement = DisplacementMonitor(
@@ -128,7 +131,7 @@ class Locator:
         neighbours, publisher = self._neighbours, self.publisher
         self.censor.settle(is_unheard)
         # A later life starts from the survey's circle, even if frames were waiting for its first wake.
-        reborn = neighbours.round == 1 and now_s >= FIRST_BOOT_ROUNDS * self._model.round_s
+        reborn = neighbours.round == 1 and self._is_later_life
         estimate = publisher.publish(now_s, has_heard and not (reborn or self._doubt))
         self._anchors.station.tilted_m = publisher.tilt_m
         believed = estimate._replace(region=withheld) if (withheld := publisher.withheld) else estimate

@@ -51,7 +51,7 @@ def test_only_one_boot_on_one_life_of_a_host_is_told_of_a_planting(tmp_path, mon
     for member in host._members.values():  # as after an unexpected death
         member.boot(900.0)
     configs = [call.args[1] for call in channel.return_value.send.call_args_list if call.args[0] == "boot"]
-    assert len(configs) == 4 and "".join(each.id for each in configs if each.just_planted) == told
+    assert len(configs) == 4 and "".join(each.id for each in configs if each.was_silent) == told
 
 
 def test_a_radio_that_was_told_to_rest_just_before_a_skip_is_not_charged_for_it(tmp_path, monkeypatch):

@@ -124,7 +124,7 @@ class StakeHandle:
         self.pid, end = self._home.nursery.spawn()
         self._channel = Channel(self._home.loop, end, self)
         self._home.alarms.restart(self.id)
-        config = replace(self._config, just_planted=self.is_untold, is_new=self.is_new)
+        config = replace(self._config, is_new=self.is_new or self.is_untold, was_silent=self.is_untold)
         self.is_untold = self.is_new = False
         self._channel.send("boot", config, str(self.path), self._tell(t_s), self._home.has_twins)
         self._booted_s = self._told_s
