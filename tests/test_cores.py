@@ -1,3 +1,4 @@
+import multiprocessing
 import os
 import signal
 import subprocess
@@ -6,7 +7,7 @@ from contextlib import suppress
 
 import pytest
 
-from icestake.cores import forked_map
+from icestake.cores import aside, forked_map
 from icestake.errors import UserError
 
 
@@ -24,3 +25,30 @@ def test_workers_end_with_a_parent_that_is_killed():
             with suppress(ProcessLookupError):
                 os.killpg(parent.pid, signal.SIGKILL)
     assert parent.returncode == -signal.SIGKILL
+
+
+def test_work_aside_runs_in_a_process_that_may_fork_others():
+    def work():
+        return os.getpid(), set(forked_map(lambda _: os.getpid(), range(4), 2))
+
+    with aside(work, True) as result:
+        own, its_workers = result()
+    assert own != os.getpid() and own not in its_workers
+    with aside(os.getpid, False) as result:
+        assert result() == os.getpid()
+
+
+def test_work_aside_hands_on_its_refusal_and_a_kill_is_no_result():
+    def refuse():
+        raise UserError("damaged")
+
+    with pytest.raises(UserError, match="damaged"), aside(refuse, True) as result:
+        result()
+    with pytest.raises(UserError, match="memory"), aside(lambda: signal.raise_signal(signal.SIGKILL), True) as result:
+        result()
+
+
+def test_work_aside_ends_when_nobody_wants_it():
+    with aside(signal.pause, True):
+        (process,) = (each for each in multiprocessing.active_children() if "aside" in each.name)
+    assert not process.is_alive()

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
-from functools import cached_property
+from functools import cached_property, partial
 from os import PathLike
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, TypeAlias
@@ -11,7 +11,7 @@ import numpy as np
 import pyarrow as pa
 import shapely
 
-from icestake.cores import cores
+from icestake.cores import aside, cores, forked_map
 from icestake.engines.machine import free_memory_bytes
 from icestake.errors import UserError
 from icestake.field import export
@@ -31,11 +31,12 @@ from icestake.field.shapes import region_polygons
 from icestake.field.survey import STATES, Moment, Survey
 from icestake.field.zones import hazard_files
 from icestake.field.zones.inspections import check_note, read_inspections, record_inspection
-from icestake.record.check import check_runs
+from icestake.record.check import check_run, is_large, open_to_check
 from icestake.record.clear_ground import clear_shares
 from icestake.record.crevasse_scores import crevasse_scores
 from icestake.record.journal import recover_where_possible
 from icestake.record.report import Report
+from icestake.record.run import Run as Checked
 from icestake.stake.ports import DAY_S, RadioSheet
 from icestake.times import Span, Time, span_s, survey_s
 from icestake.world.run_folder import RUN_FILE, read_run
@@ -75,8 +76,9 @@ def _check_slope(degrees: float) -> None:
         raise UserError(f"max_slope_deg must be above 0 and up to 90, not {degrees}")
 
 
-def _checkers() -> int:
-    return int(max(min(cores(), free_memory_bytes() / _CHECKER_BYTES), 1))
+def _checkers(shares: int = 1) -> int:
+    """For each of so many jobs that share the memory."""
+    return int(max(min(cores(), free_memory_bytes() / shares / _CHECKER_BYTES), 1))
 
 
 def plan(
@@ -157,34 +159,48 @@ def check(folders: Location | Iterable[Location], faults: Location | None = None
     """Judges a run's promises. `faults` is a file that declares faults which really happened."""
     runs = _folders(folders)
     try:
-        report = check_runs(runs, Path(faults) if faults else None, progress=True, workers=_checkers())
+        run = open_to_check(runs, Path(faults) if faults else None)
     finally:
         recover_where_possible(runs)
-    if not report.run.rounds:
-        raise UserError(f"{runs[0]} holds no whole round, so there is nothing to judge")
-    return _with_field_measures(report, runs) if report.run.has_truth else report
+    # A season's map may take all memory, and each of its moments builds on the searches of the one before.
+    is_shared = _checkers() > 1 and run.has_truth and is_large(run) and run.ends_s[-1] <= DAY_S
+    workers = _checkers(shares=1 + is_shared)
+    with aside(partial(_field_measures, run, runs, workers if is_shared else 1), is_shared) as measures:
+        report = check_run(run, progress=True, workers=workers)
+        if not run.rounds:
+            raise UserError(f"{runs[0]} holds no whole round, so there is nothing to judge")
+        return replace(report, **measures()) if run.has_truth else report
 
 
-def _with_field_measures(report: Report, runs: list[Path]) -> Report:
-    run, lists = report.run, dict[float, list[Crevasse]]()
+def _field_measures(run: Checked, runs: list[Path], workers: int) -> dict[str, Any]:
+    """The fields of a report that take the central map. It is drawn at so many times at once."""
+    lists = dict[float, list[Crevasse]]()
+
+    def drawn(t_s: float) -> tuple[shapely.Geometry, list[Crevasse]]:
+        moment = survey.at(t_s)
+        crevasses = moment.crevasses if run.scenario.crevasses else []
+        return moment.ground().clear, crevasses
 
     def clear(times_s: list[float]) -> Iterator[shapely.Geometry]:
-        for moment in survey.moments(times_s):
-            lists[moment.t_s] = moment.crevasses
-            yield moment.ground().clear
+        if workers > 1:
+            survey.read_ahead()
+        maps = forked_map(drawn, times_s, min(workers, len(times_s)), ahead=len(times_s))
+        for t_s, (ground, crevasses) in zip(times_s, maps, strict=True):
+            lists[t_s] = crevasses
+            yield ground
 
     try:
         if (needed := run.record.count("acks") * _MAPPED_READING_BYTES) > free_memory_bytes():
             raise UserError(f"a map of so many readings takes {needed / 2**30:.1f} GiB, which is more than is free")
         survey = Survey(runs)
-        report = replace(report, clear_share=clear_shares(run, clear))
+        shares = clear_shares(run, clear)
         if not run.scenario.crevasses:
-            return report
+            return {"clear_share": shares}
         end = survey.at(float(run.ends_s[-1]))
         lists[end.t_s] = end.crevasses
     except UserError as error:
-        return replace(report, clear_share={"refused": str(error)})
-    return replace(report, crevasses=crevasse_scores(run.scenario, lists))
+        return {"clear_share": {"refused": str(error)}}
+    return {"clear_share": shares, "crevasses": crevasse_scores(run.scenario, lists)}
 
 
 def open_run(folders: Location | Iterable[Location], *, max_slope_deg: float | None = None) -> "Run":

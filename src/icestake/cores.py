@@ -3,16 +3,22 @@
 import multiprocessing
 import os
 import threading
+import traceback
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
-from typing import Any, TypeVar
+from contextlib import contextmanager
+from multiprocessing.connection import Connection
+from typing import Any, TypeVar, cast
 
 from icestake.errors import UserError
 
 _Item = TypeVar("_Item")
 _Result = TypeVar("_Result")
+
+_ASIDE = "icestake-aside"
+_KILLED = "a worker was killed, most likely for lack of memory; free some, or use fewer cores"
 
 _inherited: list[Callable[[Any], Any]] = []
 
@@ -25,7 +31,7 @@ def forked_map(
     work: Callable[[_Item], _Result], items: Iterable[_Item], workers: int, ahead: int = 0
 ) -> Iterator[_Result]:
     """As `map`, with an item in hand for each worker, and `ahead` more. Items and results are pickled."""
-    if workers < 2 or multiprocessing.parent_process():
+    if workers < 2 or _is_a_worker():
         yield from map(work, items)
         return
     try:
@@ -38,7 +44,51 @@ def forked_map(
             while waiting:
                 yield waiting.popleft().result()
     except BrokenProcessPool as error:
-        raise UserError("a worker was killed, most likely for lack of memory; free some, or use fewer cores") from error
+        raise UserError(_KILLED) from error
+
+
+@contextmanager
+def aside(work: Callable[[], _Result], is_long: bool) -> Iterator[Callable[[], _Result]]:
+    """Gives what to call, once, for the result. Work that `is_long` begins at once in a process, and may fork others.
+
+    That process starts no thread here, so this one may go on forking too.
+    """
+    if not is_long or _is_a_worker():
+        yield work
+        return
+    context = multiprocessing.get_context("fork")
+    reader, writer = context.Pipe(duplex=False)
+    with writer:
+        (process := context.Process(target=_send, args=(work, writer), name=_ASIDE)).start()
+
+    def result() -> _Result:
+        try:
+            value, error = reader.recv()
+        except (EOFError, OSError):
+            raise UserError(_KILLED) from None
+        if error:
+            raise error
+        return cast(_Result, value)
+
+    with reader:
+        try:
+            yield result
+        finally:
+            process.kill()
+            process.join()
+
+
+def _send(work: Callable[[], object], writer: Connection) -> None:
+    threading.Thread(target=_end_with_parent, daemon=True).start()
+    try:
+        writer.send((work(), None))
+    except BaseException as error:
+        error.add_note(traceback.format_exc())
+        writer.send((None, error))
+
+
+def _is_a_worker() -> bool:
+    return multiprocessing.parent_process() is not None and multiprocessing.current_process().name != _ASIDE
 
 
 def _begin(work: Callable[[Any], Any]) -> None:

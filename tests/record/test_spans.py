@@ -2,13 +2,18 @@
 
 import itertools
 import json
+import math
+import os
 import tracemalloc
 
 import pytest
 
+from icestake import api
 from icestake.record import check, spans
 from icestake.record.check import check_runs
 from icestake.record.promises import durable
+from icestake.record.promises.reading_rules import logged_before_losses
+from icestake.record.reader import Record
 from icestake.record.writer import RecordWriter
 from tests.record.planted import BOX, Planted, disc, fault
 from tests.record.test_clear_ground import record
@@ -82,3 +87,41 @@ def test_memory_does_not_grow_with_the_stake_rounds(tmp_path, monkeypatch):
         peaks.append(tracemalloc.get_traced_memory()[1])
         tracemalloc.stop()
     assert peaks[1] - peaks[0] < 1.25 * 400 * stakes  # bytes
+
+
+def test_the_report_is_the_same_when_its_parts_are_made_side_by_side(tmp_path, monkeypatch):
+    records = troubled(tmp_path / "troubled"), record(tmp_path / "team", {"one": [38, 39]}, 226, unusable=range(5, 25))
+    monkeypatch.setattr(durable, "SHARD_ACKS", 6)
+    in_turn = [json.dumps(api.check(runs).to_json()) for runs in records]
+    assert all(json.loads(each)["clear_share"]["central"] > 0 for each in in_turn)
+    monkeypatch.setattr(check, "LARGE_STAKE_ROUNDS", 0)
+    monkeypatch.setattr(api, "_checkers", lambda shares=1: 3)
+    monkeypatch.setattr(api.Survey, "read_ahead", lambda _: (tmp_path / f"drawn-by-{os.getpid()}").touch())
+    assert [json.dumps(api.check(runs).to_json()) for runs in records] == in_turn
+    assert len(list(tmp_path.glob("drawn-by-*"))) == 2 and not (tmp_path / f"drawn-by-{os.getpid()}").exists()
+
+
+def test_traffic_is_read_as_often_for_many_lost_disks_and_shards_as_for_one(tmp_path, monkeypatch):
+    def passes(losses, shard_acks):
+        declared = [fault("crash", 3 + number % 4, 1, [number], disk="empty") for number in range(losses)]
+        planted, tables = Planted(tmp_path / str(losses), declared=declared), []
+        for number in range(12):
+            planted.reading(number, number + 1, 400.0, [number, number + 1])
+        with monkeypatch.context() as patch:
+            batches = Record.batches
+            patch.setattr(durable, "SHARD_ACKS", shard_acks)
+            patch.setattr(Record, "batches", lambda *given, **more: tables.append(given[1]) or batches(*given, **more))
+            planted.check()
+        return tables.count("traffic")
+
+    assert passes(12, 3) == passes(1, 100)
+
+
+def test_each_lost_disk_goes_by_its_own_stakes_last_traffic_before_it(tmp_path):
+    declared = [
+        fault("crash", first, 1, stakes, disk="empty") for first, stakes in ((3, [1, 2]), (5, [2, 3]), (7, [1]))
+    ]
+    traffic = [(120.0, 1, 9), (121.0, 2, 9), (100.0, 2, 9), (239.0, 4, 9), (400.0, 1, 9)]
+    run = Planted(tmp_path, stakes=5, declared=declared, traffic=traffic, mute=(3,)).check().run
+    found = [last_s.tolist() for _, last_s in logged_before_losses(run)]
+    assert found == [[120.0, 100.0], [121.0, -math.inf], [120.0]]

@@ -10,6 +10,8 @@ import click
 
 from icestake.errors import UserError
 
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # thousands of small fits, which threads only slow down
+
 READERS = {  # who needs each command, in the order of their work
     "To plan and simulate a survey": ("plan", "run", "check"),
     "For teams on the ice": ("briefing", "status", "map", "route", "recheck", "handheld", "hazard", "inspect"),

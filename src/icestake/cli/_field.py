@@ -1,6 +1,5 @@
 """What the field teams' commands share: their run folders, the time asked for, and progress."""
 
-import os
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -16,8 +15,6 @@ if TYPE_CHECKING:
     from icestake.field.ground import Ground
     from icestake.field.handheld_map import HandheldMap
     from icestake.field.survey import Moment, Survey
-
-os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # thousands of small fits, which threads only slow down
 
 _LONG_WORK_STAKES = 2000
 _NAMES_SHOWN = 5

@@ -220,6 +220,11 @@ class Survey:
     def fixed_hazards(self) -> list[Hazard]:
         return self.terrain.hazards(self.box, self.max_slope_deg)
 
+    def read_ahead(self) -> None:
+        """What every moment needs, for processes that are then forked to share."""
+        for name in ("ranging", "link_alarms", "log_fills", "fixed_hazards"):
+            getattr(self, name)
+
     def places_at(self, t_s: float) -> np.ndarray:
         return self.published(t_s).xy
 

@@ -76,8 +76,10 @@ def exchanges_begun(run: Run, traffic: Traffic, wakes: np.ndarray | tuple[()] = 
     ranging = run.scenario.hardware.ranging
     t_s, stakes, _ = (column[traffic.size_bytes == ranging.question_bytes] for column in traffic)
     if ranging.answer_bytes == ranging.question_bytes > 0:
-        in_slot = is_wake(stake_keys(run.scenario.seed, run.scenario.addresses)[stakes], t_s, run.round_s)
-        stakes = stakes[in_slot | np.isin(stakes + 1j * t_s, wakes)]
+        is_asked = is_wake(stake_keys(run.scenario.seed, run.scenario.addresses)[stakes], t_s, run.round_s)
+        known, others = np.sort(np.append(wakes, np.inf)), (stakes + 1j * t_s)[~is_asked]
+        is_asked[~is_asked] = known.take(known.searchsorted(others), mode="clip") == others  # `np.isin` is far slower
+        stakes = stakes[is_asked]
     return np.bincount(stakes, minlength=len(run.ids))
 
 

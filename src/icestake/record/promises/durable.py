@@ -1,6 +1,5 @@
 """durable: every acknowledged reading is on the disks at both ends of its link, once, or else safe elsewhere."""
 
-import tempfile
 from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
@@ -17,12 +16,14 @@ from icestake.record.promises.racks import Racks, whole_hosts
 from icestake.record.promises.reach import Reach
 from icestake.record.promises.reading_rules import (
     ACK_ROUNDS,
+    LoggedBefore,
     check_counts,
     check_in_use,
     check_normal_points,
     count_results,
     has_false_clock,
     is_measured,
+    logged_before_losses,
 )
 from icestake.record.promises.survivors import must_have_copied
 from icestake.record.run import DOWN, Incident, Run
@@ -57,31 +58,33 @@ class _Copies(NamedTuple):
     is_right: np.ndarray  # it has the acknowledged value
 
 
-class _Evidence(NamedTuple):
+class Evidence(NamedTuple):
     """Dealt by the readings' ids, but for `by_asker`."""
 
+    shards: int
     acks: Shards
     by_asker: Shards
     used: Shards
     disks: Shards
     collected: Shards
     unseen: np.ndarray | None  # by stake. None if the run has written no disks yet
+    problems: list[str]  # what could not be read of the disks
+    logged_before: LoggedBefore
 
 
-def check_durable(run: Run, attendance: Attendance, exchanges: np.ndarray, workers: int = 1) -> Verdict:
+def check_durable(
+    run: Run, evidence: Evidence, attendance: Attendance, exchanges: np.ndarray, workers: int = 1
+) -> Verdict:
     """`exchanges` counts those that each stake began."""
-    verdict, shards = Verdict(), run.record.count("acks") // SHARD_ACKS + 1
+    verdict, shards = Verdict(), evidence.shards
     verdict.figures = dict.fromkeys(("exempt", "exempt_and_gone", "collected", "only_elsewhere", "partly_unchecked"), 0)
+    verdict.figures |= {"acknowledged": 0, "unreadable_disks": evidence.problems}
     verdict.beyond.append("that readings delivered twice give the same estimates, which takes a second run")
     verdict.beyond.append("that estimates use readings alone, and no others than their stakes report in used/")
-    results = np.zeros((4, len(run.ids)))
-    with tempfile.TemporaryDirectory(prefix="icestake-check-") as scratch:
-        evidence, problems = _gather(run, shards, Path(scratch))
-        verdict.figures |= {"acknowledged": 0, "unreadable_disks": problems}
-        judge = partial(_check_shard, run, attendance, evidence)
-        for part, its_results in forked_map(judge, range(shards), min(workers, shards, MOST_WORKERS)):
-            verdict.absorb(part)
-            results += its_results
+    results, judge = np.zeros((4, len(run.ids))), partial(_check_shard, run, attendance, evidence)
+    for part, its_results in forked_map(judge, range(shards), min(workers, shards, MOST_WORKERS)):
+        verdict.absorb(part)
+        results += its_results
     check_counts(run, results, exchanges, verdict)
     if evidence.unseen is None:
         verdict.checked = False
@@ -93,9 +96,9 @@ def check_durable(run: Run, attendance: Attendance, exchanges: np.ndarray, worke
     return verdict
 
 
-def _gather(run: Run, shards: int, scratch: Path) -> tuple[_Evidence, list[str]]:
-    """Also returns what could not be read of the disks."""
-    record, found = run.record, list[Holdings]()
+def gather(run: Run, scratch: Path) -> Evidence:
+    """It takes none of the estimates. A long record's is in files of the `scratch` folder."""
+    record, found, shards = run.record, list[Holdings](), run.record.count("acks") // SHARD_ACKS + 1
 
     def on_disks() -> Iterator[pa.Table]:
         for part in holdings_in_parts(record.runs, run.ids):
@@ -110,11 +113,13 @@ def _gather(run: Run, shards: int, scratch: Path) -> tuple[_Evidence, list[str]]
     is_written = run.complete or any(part.stakes for part in found)
     collected = Shards(collected_parts(record.runs if is_written else []), HELD, "reading", shards, scratch / "crews")
     unseen = _unseen(run, found) if is_written else None
-    evidence = _Evidence(acks, dealt("acks", "a") if shards > 1 else acks, used, disks, collected, unseen)
-    return evidence, found[-1].problems
+    by_asker = dealt("acks", "a") if shards > 1 else acks
+    return Evidence(
+        shards, acks, by_asker, used, disks, collected, unseen, found[-1].problems, logged_before_losses(run)
+    )
 
 
-def _check_shard(run: Run, attendance: Attendance, evidence: _Evidence, shard: int) -> tuple[Verdict, np.ndarray]:
+def _check_shard(run: Run, attendance: Attendance, evidence: Evidence, shard: int) -> tuple[Verdict, np.ndarray]:
     reach, table = Reach(run), _distinct(evidence.acks[shard])
     verdict = Verdict(figures={"acknowledged": len(table)})
     ends = np.array([run.rows_of(table["a"]), run.rows_of(table["b"])])
@@ -136,7 +141,7 @@ def _check_shard(run: Run, attendance: Attendance, evidence: _Evidence, shard: i
         is_collected = np.zeros(len(table), bool)
         is_collected[handed_over.ack[handed_over.is_right]] = True
         _check_held(run, acks, disks, evidence.unseen, copies, is_collected, reach, attendance, verdict)
-    return verdict, count_results(run, by_asker, attendance)
+    return verdict, count_results(run, by_asker, attendance, evidence.logged_before)
 
 
 def _distinct(acks: pa.Table) -> pa.Table:
@@ -305,7 +310,7 @@ def _unprotected(run: Run, reach: Reach, acks: _Acks, lost: np.ndarray, losses: 
     whole = [whole_hosts(run, loss) for loss in losses]
     for early, end in np.ndindex(len(losses), 2):
         struck = both[lost[early, end, both]]
-        for late in range(early, len(losses)):
+        for late in (early + np.flatnonzero(lost[early:, 1 - end, struck].any(axis=1))).tolist():
             which = struck[lost[late, 1 - end, struck] & ~is_unprotected[struck]]
             first, second = ends[end, which], ends[1 - end, which]
             if losses[early].declared and losses[late].declared:

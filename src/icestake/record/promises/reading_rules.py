@@ -7,13 +7,15 @@ import pyarrow.compute as pc
 from icestake.record.attendance import DECLARED_SLACK_ROUNDS, Attendance
 from icestake.record.promises.budget import MUTE_ROUNDS
 from icestake.record.promises.reach import Reach
-from icestake.record.run import Run
+from icestake.record.run import Incident, Run
 from icestake.record.verdict import Verdict
 from icestake.stake.clock.logbook import MOST_CLOCK_ERROR_S
 from icestake.stake.ports import DAY_S
 from icestake.storage import reading_ids
 
 ACK_ROUNDS = 30
+
+LoggedBefore = list[tuple[Incident, np.ndarray]]  # each declared loss of disks, and its stakes' last traffic by then
 
 
 def is_measured(ids: pa.ChunkedArray) -> np.ndarray:
@@ -66,7 +68,26 @@ def _overlaps(link: np.ndarray, first_s: np.ndarray, last_s: np.ndarray) -> np.n
     return overlaps
 
 
-def count_results(run: Run, acks: pa.Table, attendance: Attendance) -> np.ndarray:
+def logged_before_losses(run: Run) -> LoggedBefore:
+    """In one pass over the traffic, however many losses there are."""
+    losses = [each for each in run.incidents if each.declared and each.loses_disk]
+    if not losses:
+        return []
+    keys = [loss.stakes + 1j * loss.fault.start_s for loss in losses]  # which sort by stake, and then by time
+    ends = np.unique(np.concatenate([*keys, [np.inf]]))
+    since_last_s = np.full(len(ends), -np.inf)  # each stake's newest row from one of its losses to the next
+    for rows in run.record.batches("traffic", until_s=losses[-1].fault.start_s):
+        stakes, t_s = run.rows_of(rows["stake"]), rows["t_s"].to_numpy()
+        is_own = ends.real[following := ends.searchsorted(stakes + 1j * t_s)] == stakes
+        np.maximum.at(since_last_s, following[is_own], t_s[is_own])
+    logged_s, found = np.full(len(run.ids), -np.inf), []
+    for loss, own in zip(losses, keys, strict=True):
+        np.maximum.at(logged_s, loss.stakes, since_last_s[ends.searchsorted(own)])
+        found.append((loss, logged_s[loss.stakes]))
+    return found
+
+
+def count_results(run: Run, acks: pa.Table, attendance: Attendance, logged_before: LoggedBefore) -> np.ndarray:
     """Four sums by asker, for `check_counts`.
 
     They are the results in its readings; those whose traffic should be on record; those of them that touch no round
@@ -77,7 +98,7 @@ def count_results(run: Run, acks: pa.Table, attendance: Attendance) -> np.ndarra
     if run.scenario.readings is not None:  # a row's ends are in a fixed order. The one that did not ask acknowledges
         askers = np.where(askers == run.rows_of(measured["stake"]), run.rows_of(measured["b"]), askers)
     touches, is_witness = _in_forgotten_rounds(run, askers, measured, attendance)
-    logged = counts * ~_may_be_unlogged(run, askers, measured)
+    logged = counts * ~_may_be_unlogged(run, askers, measured, logged_before)
     sums = [np.bincount(askers, each, len(run.ids)) for each in (counts, logged, logged * ~touches, is_witness)]
     return np.array(sums, float)
 
@@ -123,23 +144,19 @@ def _in_forgotten_rounds(run: Run, askers: np.ndarray, measured: pa.Table, atten
     return np.array([attendance.count_excused(askers, first, np.maximum(first, near[:, -1]) + 1) > 0, is_witness])
 
 
-def _may_be_unlogged(run: Run, askers: np.ndarray, measured: pa.Table) -> np.ndarray:
+def _may_be_unlogged(run: Run, askers: np.ndarray, measured: pa.Table, logged_before: LoggedBefore) -> np.ndarray:
     """A folder that really was lost or restored lacks some traffic, but gets its acknowledgements of that time back."""
     t_s, machines = measured["t_s"].to_numpy(), run.machines
     slack_s = DECLARED_SLACK_ROUNDS * run.round_s + run.scenario.hardware.radio.clock_error_s
     first_s = np.where(has_false_clock(run, askers, t_s), t_s, np.fmin(measured["first_s"].to_numpy(), t_s))
     may = t_s < np.array([machines.first_s.get(host, 0.0) for host in machines.of_stake.tolist()])[askers]
-    for incident in run.incidents:
-        fault = incident.fault
-        if incident.declared and incident.loses_disk:
-            logged_s = np.full(len(run.ids), -np.inf)
-            for rows in run.record.batches("traffic"):
-                before = rows.filter(pc.less_equal(rows["t_s"], fault.start_s))
-                np.maximum.at(logged_s, run.rows_of(before["stake"]), before["t_s"].to_numpy())
-            # A lost folder that has turned up leaves no hole.
-            is_short = (fault.disk == "old") | (logged_s < fault.start_s - MUTE_ROUNDS * run.round_s)
-            is_earlier = first_s <= np.maximum(fault.end_s, run.recorded_from_s[askers]) + slack_s
-            may |= np.isin(askers, incident.stakes) & is_short[askers] & (t_s > logged_s[askers]) & is_earlier
+    for (_, fault, stakes, _), last_s in logged_before:
+        logged_s = np.full(len(run.ids), np.inf)
+        logged_s[stakes] = last_s
+        own = np.flatnonzero(t_s > logged_s[askers])
+        # A lost folder that has turned up leaves no hole.
+        is_short = (fault.disk == "old") | (logged_s[askers[own]] < fault.start_s - MUTE_ROUNDS * run.round_s)
+        may[own] |= is_short & (first_s[own] <= np.maximum(fault.end_s, run.recorded_from_s[askers[own]]) + slack_s)
     return may
 
 
