@@ -29,7 +29,6 @@ from shapely.ops import substring
 from benchmarks.gateways import with_gateways
 from benchmarks.gateways.measures import lines
 from icestake import api
-from icestake.cores import cores
 from icestake.engines.sim import run_sim
 from icestake.world.builtin import sites
 from icestake.world.builtin.scenarios import BUILT_IN, Survey
@@ -88,7 +87,7 @@ def with_teams(plain: Survey, count: int, first_s: float) -> Survey:
     return replace(plain, settings=plain.settings | {"handheld": teams})
 
 
-def judged(survey: Survey, folder: Path, workers: int) -> dict[str, Any]:
+def judged(survey: Survey, folder: Path, workers: int | None) -> dict[str, Any]:
     """Prints the check, and leaves it beside the record. A run that is there already is only judged."""
     if not (folder / "run").exists():
         run_sim(load_scenario(survey.write(folder)), folder / "run", workers)
@@ -134,7 +133,7 @@ def print_trips(figures: dict[str, Any]) -> None:
 @click.option("--dead", type=click.FloatRange(0, 0.5), default=DEAD_SHARE, help="The share of the stakes that die.")
 @click.option("--mains", is_flag=True, help="Leave out the batteries.")
 @click.option("--twin", is_flag=True, help="Run the survey without teams and gateways too.")
-@click.option("--workers", type=click.IntRange(1), default=cores())
+@click.option("--workers", type=click.IntRange(1), help="Default: as `icestake run` chooses.")
 def main(
     name: str,
     out: Path,
@@ -144,7 +143,7 @@ def main(
     dead: float,
     mains: bool,
     twin: bool,
-    workers: int,
+    workers: int | None,
 ) -> None:
     plain = BUILT_IN[name](seed := random.randrange(10**6) if seed is None else seed)
     click.echo(f"{name}, seed {seed}")

@@ -46,8 +46,8 @@ class Post:
             os.write(self._bells[peer][1], _RING.pack(own, step, at, len(blob)))
             at += len(blob)
         bell, waiting, patience_ms = self._bells[own][0], select.poll(), None
-        for fd in (bell, parent):
-            waiting.register(fd, select.POLLIN)
+        waiting.register(bell, select.POLLIN)
+        waiting.register(parent, select.POLLHUP)  # its next order may be waiting there
         while len(self._rings[step]) < len(peers):
             if not (ready := dict(waiting.poll(patience_ms))):
                 raise EOFError

@@ -35,6 +35,7 @@ log = logging.getLogger(__name__)
 CHECKPOINT_S = 300.0  # of wall time, which is the most work that a kill can cost
 _ORPHANS_S = 30.0
 _MIN_STAKES_PER_WORKER = 100
+_MOST_WORKERS_A_CORE, _STAKES_PER_SPARE_WORKER = 3, 200  # see journal/engines/the-sims-workers-waited.md
 _OWN_WORK_NEIGHBOURS = 80  # a wake costs about as much as this many neighbours add to it
 _BOOKED_M = 600.0  # round a handheld that stands. A team that drives keeps its stakes awake only for minutes
 _STAKE_BYTES, _WORKER_BYTES = 60 << 10, 40 * MIB
@@ -68,7 +69,7 @@ def run_sim(
     With `resume`, a run that `out` already holds goes on from its last checkpoint, on as many workers as it had.
     """
     out, stakes, details = Path(out), len(scenario.stakes), {"engine": "sim", "without": sorted(without)}
-    workers = min(workers, stakes) if workers else min(cores(), max(1, stakes // _MIN_STAKES_PER_WORKER))
+    workers = min(workers, stakes) if workers else default_workers(stakes)
     if is_begun := resume and (out / RUN_FILE).exists():
         _await_earlier_workers(out)
     else:
@@ -89,6 +90,17 @@ def run_sim(
             return _run(job, start, stops)
     except OSError as error:
         raise UserError(f"the run in {out} cannot go on: {error}") from error
+
+
+def default_workers(stakes: int) -> int:
+    """A large survey has several for each core, so that a core has other work while one waits for its neighbours.
+
+    No sharing out could foresee where the work will be, since storms, teams and young ground move it.
+    """
+    a_core = min(stakes // (cores() * _STAKES_PER_SPARE_WORKER), _MOST_WORKERS_A_CORE)
+    if cores() > 1 and a_core > 1:
+        return a_core * cores()
+    return min(cores(), max(1, stakes // _MIN_STAKES_PER_WORKER))
 
 
 def _await_earlier_workers(out: Path) -> None:

@@ -1,4 +1,4 @@
-"""Worker processes that each hold one `Share`. Within a leg of the run, each waits only for its neighbours."""
+"""Worker processes that each hold one `Share`. Between checkpoints, each waits only for its neighbours."""
 
 import multiprocessing
 import signal
@@ -16,7 +16,7 @@ from icestake.errors import UserError
 from icestake.world.schedule import SLOTS
 
 _EXIT_WAIT_S = 20.0
-_LEG_S, _MOST_LEG_STEPS = 1.0, 1024  # a stop or a checkpoint waits for the end of a leg
+_LEG_S, _MOST_LEG_STEPS = 1.0, 1024  # a stop or a checkpoint waits for the end of two legs
 
 
 class WorkerError(RuntimeError):
@@ -51,6 +51,7 @@ class Workers:
         self._pipes: list[Connection] = []
         self._processes: list[BaseProcess] = []
         self.next_step, self._steps, self._leg_steps = first_step, job.scenario.rounds * SLOTS, 1
+        self._open_steps = 0  # of the leg that has been ordered, and not yet answered
         self._post = Post(workers)
         try:
             for number in range(workers):
@@ -70,11 +71,17 @@ class Workers:
             raise
 
     def step(self, step: int) -> None:
-        """Runs a leg from this step on. Where all are neighbours, none could get ahead, so that is one step."""
+        """Orders a leg from this step on, and waits for the one before, so that no worker is ever out of orders.
+
+        Where all are neighbours, none could get ahead. Then it runs one step, and waits for that.
+        """
         began_s, self.next_step = time.monotonic(), min(step + self._leg_steps, self._steps)
-        self._ask([("run", step, self.next_step)] * len(self._pipes))
-        if not self._is_in_lockstep:
-            in_time = int(self._leg_steps * _LEG_S / (time.monotonic() - began_s))
+        done_steps = self._order([("run", step, self.next_step)] * len(self._pipes))
+        if self._is_in_lockstep:
+            self._answers()
+        else:
+            in_time = int(done_steps * _LEG_S / (time.monotonic() - began_s))
+            self._open_steps = self.next_step - step
             self._leg_steps = min(max(in_time, SLOTS), 2 * self._leg_steps, _MOST_LEG_STEPS)
 
     def save(self) -> list[str | None]:
@@ -93,10 +100,18 @@ class Workers:
         self._post.close()
 
     def _ask(self, orders: list[Any]) -> list[Any]:
+        self._order(orders)
+        return self._answers()
+
+    def _order(self, orders: list[Any]) -> int:
+        """Returns once all have ended the leg before, with its steps."""
         for pipe, order in zip(self._pipes, orders, strict=True):
             with suppress(ConnectionError):  # its last words, or its silence, are read below
                 pipe.send(order)
-        return self._answers()
+        steps, self._open_steps = self._open_steps, 0
+        if steps:
+            self._answers()
+        return steps
 
     def _answers(self) -> list[Any]:
         """As they come, since the neighbours of a worker that has failed would never answer."""
@@ -153,7 +168,9 @@ def _work(job: Job, number: int, first_step: int, post: Post, pipe: Connection, 
         with suppress(EOFError, ConnectionError):
             pipe.send(share.peers)
             while order := pipe.recv():
-                pipe.send(getattr(worker, order[0])(*order[1:]))
+                result = getattr(worker, order[0])(*order[1:])
+                with suppress(ConnectionError):  # a neighbour may be on the next leg, so that is still run
+                    pipe.send(result)
         answer: Any = share.finish()
     except (UserError, OSError, MemoryError) as error:
         answer = error
