@@ -19,22 +19,30 @@ IMPORT_ROUNDS, IMPORT_S = 30, 1800.0  # between imports: whichever is shorter
 _SIMULATED = Origin(is_simulated=True)
 
 
+def prepare_office(scenario: Scenario, run: Path) -> None:
+    """It reads the whole scenario under the office's lock, so workers that each did so would start one by one."""
+    if scenario.stakes.gateway is not None:
+        with suppress(UserError):  # stakes run without it, and `Backhaul.flush` says what is wrong
+            open_office(run / OFFICE, scenario, _SIMULATED)
+
+
 class Backhaul:
     """For the gateways of one worker or emulator. Any number of these may share a run folder.
 
     Each import writes a day's files anew. The sim's disks are in memory until a checkpoint, so its office may be too.
     """
 
-    def __init__(self, scenario: Scenario, run: Path, ids: Mapping[int, str], most_unwritten: int = 0) -> None:
+    def __init__(
+        self, scenario: Scenario, run: Path, ids: Mapping[int, str], most_unwritten: int = 0, is_prepared: bool = False
+    ) -> None:
         self._intake, self._most_unwritten = Intake(ids, (), scenario.by_number), most_unwritten
         self._office, self._ids, self._every_s = run / OFFICE, ids, min(IMPORT_ROUNDS * scenario.round_s, IMPORT_S)
         self._waiting: dict[Label, list[Arrival]] = {}
         self._written: set[Count] = set()  # of the readings in the folder, as of the last flush
         self._answers_audits = not most_unwritten
         self._due_s, self._scenario = 0.0, scenario
-        if scenario.stakes.gateway is not None:
-            with suppress(UserError):  # stakes run without it, and `flush` says what is wrong
-                open_office(self._office, scenario, _SIMULATED)
+        if not is_prepared:
+            prepare_office(scenario, run)
 
     def take(self, gateway: StakeConfig, t_s: float, parcels: Sequence[bytes]) -> None:
         self._waiting.setdefault(Label.of(gateway), []).extend(Arrival(t_s, parcel) for parcel in parcels)

@@ -7,12 +7,17 @@ import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import closing
 from functools import partial
 
 import pyarrow.parquet as pq
 import pytest
 
+from icestake.engines import backhaul
 from icestake.engines.sim import USAGE_FILE, run_sim
+from icestake.engines.sim.post import Post
+from icestake.engines.sim.run import default_workers
 from icestake.engines.sim.workers import WorkerError, Workers
 from icestake.errors import UserError
 from icestake.stake.ledger.disk import Changes
@@ -71,6 +76,38 @@ def test_workers_that_wait_only_for_their_neighbours_give_the_same_record(tmp_pa
     for workers in (1, 8):
         run_sim(scenario, tmp_path / str(workers), workers, make_stake=Diarist)
     assert table(tmp_path / "1", "estimates") == table(tmp_path / "8", "estimates") and len(legs) < 14
+
+
+@pytest.mark.parametrize(
+    ("cores", "stakes", "workers"), [(32, 50, 1), (32, 1000, 10), (32, 12_000, 32), (32, 20_000, 96), (1, 20_000, 1)]
+)
+def test_only_a_large_survey_has_more_workers_than_cores(monkeypatch, cores, stakes, workers):
+    monkeypatch.setattr("icestake.engines.sim.run.cores", lambda: cores)
+    assert default_workers(stakes) == workers
+
+
+def test_a_worker_does_not_take_its_next_order_for_the_death_of_its_parent(monkeypatch):
+    monkeypatch.setattr("icestake.engines.sim.post._ORPHAN_MS", 0)
+    parent, worker = multiprocessing.Pipe()
+    parent.send("the next leg")
+    with closing(Post(2)) as post, ThreadPoolExecutor(1) as pool:
+        early = pool.submit(post.exchange, 0, 0, {1: b"early"}, [1], worker.fileno())
+        assert not wait([early], 0.2).done
+        assert post.exchange(1, 0, {0: b"late"}, [0], worker.fileno()) == [b"early"] and early.result() == [b"late"]
+        parent.close()
+        with pytest.raises(EOFError):
+            post.exchange(0, 1, {}, [1], worker.fileno())
+
+
+def test_the_office_is_opened_once_for_all_workers(tmp_path, monkeypatch):
+    def noting(*arguments, open_office=backhaul.open_office):
+        (tmp_path / f"opened-{os.getpid()}").touch()
+        open_office(*arguments)
+
+    monkeypatch.setattr(backhaul, "open_office", noting)
+    stakes = [stake | {"gateway": int(row == 0)} for row, stake in enumerate(pairs(3, 50))]
+    run_sim(make(tmp_path, stakes, duration_s=60), tmp_path / "run", 3, make_stake=Diarist)
+    assert len(list(tmp_path.glob("opened-*"))) == 1 and (tmp_path / "run/office/run.json").exists()
 
 
 @pytest.mark.parametrize(

@@ -13,6 +13,7 @@ import numpy as np
 from tqdm import tqdm
 
 from icestake.cores import cores
+from icestake.engines.backhaul import prepare_office
 from icestake.engines.machine import MIB, free_memory_bytes
 from icestake.engines.sim import checkpoints
 from icestake.engines.sim.checkpoints import Checkpoint
@@ -87,6 +88,8 @@ def run_sim(
         with sole_use(out), _lazy_collector(), held_stops() as stops:
             if is_begun:
                 checkpoints.roll_back(out, start)
+            if not start.step:
+                prepare_office(scenario, out)
             return _run(job, start, stops)
     except OSError as error:
         raise UserError(f"the run in {out} cannot go on: {error}") from error
