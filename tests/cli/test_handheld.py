@@ -1,15 +1,12 @@
 """From real stakes to a route on a handheld's map.
 
-A handheld rightly goes blank when a host stalls, and which cells are holes differs from run to run. So these tests wait
-until there is ground, judge only its safety, and take the ends of their routes from the map.
+A handheld rightly goes blank when a host stalls, so these hosts go in lockstep, and wait for each visitor.
 """
 
 import fcntl
 import json
 import os
-import time
 from contextlib import ExitStack
-from functools import partial
 
 import numpy as np
 import pytest
@@ -24,6 +21,7 @@ from icestake.record.handhelds import read_handhelds
 from icestake.world.builtin import Layout, survey
 from icestake.world.placement import place
 from icestake.world.run_folder import load_run_scenario
+from tests.engines.host import visited
 from tests.engines.host.support import PATIENCE_S, Fleet, answer, estimates, line
 from tests.field.browser import CHROMIUM, browser
 from tests.field.test_map import route, share_of
@@ -39,26 +37,6 @@ def icestake(*arguments, code=0):
     result = CliRunner().invoke(main, list(map(str, arguments)), catch_exceptions=False)
     assert result.exit_code == code, result.output
     return result.output
-
-
-def await_(condition):
-    until_s = time.monotonic() + PATIENCE_S
-    while not (found := condition()):
-        assert time.monotonic() < until_s
-        time.sleep(0.2)
-    return found
-
-
-def visit(run, out, is_enough, *options):
-    """Visits again until the saved ground `is_enough`. Returns what the last visit said."""
-
-    def once():
-        arguments = "handheld", run, *options, "--out", out, *PATIENT
-        result = CliRunner().invoke(main, list(map(str, arguments)), catch_exceptions=False)
-        assert result.exit_code == clear_of(out).is_empty, result.output
-        return is_enough(clear_of(out)) and result.output
-
-    return await_(once)
 
 
 @pytest.fixture(scope="module")
@@ -78,30 +56,21 @@ def visit_two_hosts(folder):
     """They share the ground under the handhelds."""
     path = MADE.write(folder / "scenario")
     path.write_text(f'{path.read_text()}\n[[handheld]]\nid = "=team 1"\nat_s = 600\nx = {X}\ny = {Y}\n')
+    (folder / "way.csv").write_text(f"x,y\n{X - 60},{Y}\n{X + 60},{Y}\n")
     with ExitStack() as stack:
         hosts = Fleet(stack, folder, path, 2, 120)
         for index in range(2):
-            hosts.start(index, module="tests.engines.host.lockstep")
-        answer(hosts.runs[0], MADE.stakes.ids[0], after_s=30 * ROUND_S)
-        (folder / "way.csv").write_text(f"x,y\n{X - 60},{Y}\n{X + 60},{Y}\n")
-        is_enough = partial(spans_both_hosts, runs=hosts.runs)
-        visit(hosts.runs[1], folder / "team.json", is_enough, "--at", f"{X},{Y}", "--radius", 300)
-        along = visit(hosts.runs[0], folder / "way.json", bool, "--route", folder / "way.csv")
-        rows = partial(read_handhelds, hosts.runs)
-        await_(lambda: any(is_on_both_hosts(shapely.from_wkb(row["clear"]), hosts.runs) for row in rows()["=team 1"]))
-        blank = icestake(
-            "handheld",
-            hosts.runs[0],
-            "--at",
-            f"{X + 900},{Y}",
-            "--out",
-            folder / "far.json",
-            "--rounds",
-            2,
-            *PATIENT,
-            code=1,
-        )
-        outside = icestake("handheld", hosts.runs[0], "--at", f"{X + 9000},{Y}", "--out", folder / "no.json", code=2)
+            hosts.start(index, module=visited.__name__)
+
+        def visit(host, round_number, name, *options, code=0):
+            visited.await_stop(folder, round_number)
+            return icestake("handheld", hosts.runs[host], *options, "--out", folder / name, *PATIENT, code=code)
+
+        (second, third, end), (first,) = visited.STOPS
+        visit(1, first, "team.json", "--at", f"{X},{Y}")
+        along = visit(0, second, "way.json", "--route", folder / "way.csv")
+        blank = visit(0, third, "far.json", "--at", f"{X + 900},{Y}", "--radius", 300, "--rounds", 2, code=1)
+        outside = visit(0, end, "no.json", "--at", f"{X + 9000},{Y}", code=2)
         hosts.stop()
     assert "no ground is clear" in blank and "outside the survey" in outside and "the way is clear" in along
 
@@ -110,24 +79,17 @@ def clear_of(path):
     return read_handheld_map(path).ground().clear
 
 
-def is_on_both_hosts(clear, runs):
+def assert_covers_both_hosts(clear, runs):
+    """Cells cost a quarter of each half's ground, along the survey's edge."""
     hosts = place(load_run_scenario(runs[0]), 2)
-    return set(hosts[shapely.contains_xy(clear, *MADE.stakes.xy.T)]) == {0, 1}
-
-
-def spans_both_hosts(clear, runs):
-    """With room for `ends_on`."""
-    has_room = any(each.bounds[0] < X - 45 and each.bounds[2] > X + 45 for each in inner_pieces(clear)[-1:])
-    return has_room and is_on_both_hosts(clear, runs)
-
-
-def inner_pieces(clear):
-    return sorted(polygons_of(clear.buffer(-8, join_style="mitre")), key=shapely.area)
+    halves = [shapely.MultiPoint(MADE.stakes.xy[hosts == index]).convex_hull for index in range(2)]
+    assert all(clear.intersection(half).area > 0.4 * half.area for half in halves)
+    assert clear.distance(shapely.Point(X, Y)) < 45
 
 
 def ends_on(path):
     """At least 60 m apart from west to east, as near the handheld as its holes allow, on ground with no narrow neck."""
-    inner = inner_pieces(clear_of(path))[-1]
+    inner = max(polygons_of(clear_of(path).buffer(-8, join_style="mitre")), key=shapely.area)
     reached = inner.buffer(7, join_style="mitre")  # to a metre from the edge, well within a route's margin
 
     def nearest(ground, x):
@@ -142,9 +104,14 @@ def options(start, end):
 
 
 def test_a_scenarios_handheld_is_recorded_and_judged_on_several_hosts(saved):
-    report = check_runs(saved[1], central=False)
-    assert report.handhelds["stake_rounds"] and "their clear ground held" in report.text()
+    rows, report = read_handhelds(saved[1])["=team 1"], check_runs(saved[1], central=False)
+    assert_covers_both_hosts(shapely.from_wkb(rows[-1]["clear"]), saved[1])
+    assert report.handhelds["stake_rounds"] > 500 and "their clear ground held" in report.text()
     assert report.handhelds["within_budget"] and not report.handhelds["unusable"]
+
+
+def test_a_visitor_saves_the_ground_of_both_hosts(saved):
+    assert_covers_both_hosts(clear_of(saved[0]), saved[1])
 
 
 @pytest.mark.parametrize("name", ["team.json", "way.json"])
@@ -191,7 +158,7 @@ def test_a_saved_hazard_bars_a_route(saved, tmp_path):
 
 def test_the_saved_map_is_drawn(saved, tmp_path):
     icestake("map", saved[0], "--out", tmp_path / "map.png")
-    assert share_of(tmp_path / "map.png", "clear") > 0
+    assert share_of(tmp_path / "map.png", "clear") > 0.05
     icestake("map", saved[0], "--out", tmp_path / "map.html")
     if CHROMIUM:
         with browser(tmp_path / "profile") as page:
