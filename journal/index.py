@@ -23,7 +23,7 @@ KEY_DECISIONS = {
     "the-sweep": "Words merge on their way to a gateway, and only changes travel whole.",
     "who-acknowledges": "A reading counts once it is on two disks.",
     "keys-across-hosts": "Most of five machines grant each key.",
-    "a-table-of-cases-and-rates": "Tests judge the record, and luck is held to a rate.",
+    "a-table-of-cases-and-rates": "Tests judge the record, and a draw changes only their luck.",
     "limits-of-any-design": "A harm is a bug unless no design could avoid it.",
 }
 

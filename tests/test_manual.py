@@ -17,9 +17,12 @@ BLOCK = re.compile(r"^```(\w*)\n(.*?)^```", re.M | re.S)
 each_page = pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
 
 
+def anchor_of(heading):
+    return re.sub(r"[^\w\- ]", "", heading.lower()).replace(" ", "-")
+
+
 def anchors(page):
-    headings = re.findall(r"^#+ (.*)", BLOCK.sub("", page.read_text()), re.M)
-    return {re.sub(r"[^\w\- ]", "", each.lower()).replace(" ", "-") for each in headings}
+    return {*map(anchor_of, re.findall(r"^#+ (.*)", BLOCK.sub("", page.read_text()), re.M))}
 
 
 @each_page
@@ -44,6 +47,12 @@ def test_every_test_that_the_known_issues_name_exists():
     named = set(re.findall(r"`(test_\w+)`", (ROOT / "docs" / "known-issues.md").read_text()))
     sources = "\n".join(path.read_text() for path in (ROOT / "tests").rglob("test_*.py"))
     assert named and not named - set(re.findall(r"^def (test_\w+)\(", sources, re.M))
+
+
+def test_the_readme_lists_every_known_issue_that_does_more_than_close_ground():
+    graver = (ROOT / "docs" / "known-issues.md").read_text().partition("## Sound ground can be closed")[0]
+    listed = re.findall(r"^- .*known-issues.md#([^)]*)\)", (ROOT / "README.md").read_text(), re.M)
+    assert not {*map(anchor_of, re.findall(r"^### (.*)", graver, re.M))} - {*listed}
 
 
 def test_the_help_gives_every_command_a_reader():

@@ -11,7 +11,7 @@ from benchmarks.instrument_faults import WIDE_SEEDS
 from benchmarks.trial import run_trial
 from icestake.world.builtin import Layout, Survey, survey
 from icestake.world.scenario import load_scenario
-from tests.rates import must
+from tests.open_bugs.marks import expect_every_promise
 
 STAKES = 120
 
@@ -19,15 +19,13 @@ STAKES = 120
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_random_faults_break_no_promise(seed):
     trial = run_seed(seed, STAKES, instruments=False)
-    must(set(trial.broken) <= {"recovery"}, f"only recovery is missed: {trial.breaches()}")
-    assert not trial.broken, f"{trial.breaches()}\nreplay: {replay_command(seed, STAKES, instruments=False)}"
+    expect_every_promise(trial.broken, f"{trial.breaches()}\nreplay: {replay_command(seed, STAKES, instruments=False)}")
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3, WIDE_SEEDS + 1, WIDE_SEEDS + 2, WIDE_SEEDS + 3])
 def test_random_faults_of_instruments_too_break_no_promise(seed):
     trial = run_seed(seed, STAKES)
-    must(set(trial.broken) <= {"recovery"}, f"only recovery is missed: {trial.breaches()}")
-    assert not trial.broken, f"{trial.breaches()}\nreplay: {replay_command(seed, STAKES)}"
+    expect_every_promise(trial.broken, f"{trial.breaches()}\nreplay: {replay_command(seed, STAKES)}")
 
 
 def test_a_wiped_district_that_hangs_on_stakes_without_ranges_stays_in_its_regions():

@@ -12,6 +12,8 @@ from icestake.world.builtin import Layout, Survey, survey
 from icestake.world.builtin.layout import fastest, with_group
 from icestake.world.builtin.scenarios import FAST_BOUND, FAST_ICE_M_PER_DAY, SURGE_FACTOR, storm_fault
 from icestake.world.scenario import load_scenario
+from tests.draws import progress
+from tests.open_bugs.marks import broken, expect_every_promise
 
 # A repair cannot sleep, so its bytes are held to what calm fast ice costs without sleep and with a quick heartbeat.
 # Release 0.6.0 sent 6,900 to 7,030 an hour in these storms' twins, and never under 6,230 in any ten rounds.
@@ -20,29 +22,45 @@ NECK_MISS = "glacier near the neck: open share lost to the liars"
 SPUR_SLACK = "spur: the same, over the central solve's"
 WORST_MOVE = "move a round over reach, worst of all stakes"
 SPUR_MISS = "spur: two tight lobes, last 10 ambiguous rounds"
+STORM_PROGRESS = "rounds to reopen", "bytes in the last hour, over calm weather's"
 
 
 def missed(criteria: list[Criterion]) -> list[str]:
     return [f"{each.name}: {each}, {each.limit}" for each in criteria if not (each.met or each.timed)]
 
 
-def test_clusters_are_honest_only_with_aligned_particles(tmp_path, request):
+def expect(criteria: list[Criterion], of_progress: tuple[str, ...], text: str) -> None:
+    for each in criteria:
+        progress(each.name, each.name not in of_progress or each.met, text)
+    assert not missed([each for each in criteria if each.name not in of_progress]), text
+
+
+def judged_clusters(folder, *without):
     """Stakes share their error, so on a lucky seed even textbook variances cover it. This seed is not lucky."""
-    columns = clusters.compare(load_scenario("clusters-small", seed=3), tmp_path, 1)
-    assert not missed([each for each in columns["on"] if each.name != WORST_MOVE]), "\n".join(table(columns))
-    assert any("coverage" in line for line in missed(columns["no alignment"]))
-    reason = "one listener has no patch, and gives up its place for 30 rounds when a range near it jumps"
-    request.applymarker(pytest.mark.xfail(strict=False, raises=AssertionError, reason=reason))
-    assert not missed(columns["on"]), "\n".join(table(columns))
+    return list(clusters.judge(run(load_scenario("clusters-small", seed=3), folder / "run", 1, without)))
+
+
+def test_clusters_are_honest_with_aligned_particles(tmp_path):
+    on = judged_clusters(tmp_path)
+    expect(on, (WORST_MOVE,), "\n".join(table({"on": on})))
+
+
+def test_clusters_are_not_honest_without_them(tmp_path):
+    assert any("coverage" in line for line in missed(judged_clusters(tmp_path, "alignment")))
+
+
+def test_a_ridge_loses_an_image_without_modes(tmp_path):
+    scenario = load_scenario("ridge-small")
+    off = list(ridge.judge(run(scenario, tmp_path / "run", 1, ["modes"]), ridge.parts_of(scenario)))
+    for part in ("strip", "spur"):
+        assert any(line.startswith(f"{part}: both images held") for line in missed(off))
 
 
 def test_a_ridge_keeps_both_images_against_a_liar_until_gps_decides(tmp_path, request):
-    columns = ridge.compare(load_scenario("ridge-small"), tmp_path, 1)
+    columns = ridge.compare(load_scenario("ridge-small"), tmp_path, 1, undefended=False)
     defended = columns["on"] + columns["on, with liars"]
     on = [each for each in defended if each.name not in (SPUR_MISS, SPUR_SLACK, NECK_MISS)]
     assert not missed(on), "\n".join(table(columns))
-    for part in ("strip", "spur"):
-        assert any(line.startswith(f"{part}: both images held") for line in missed(columns["no modes"]))
     for column in (columns["on"], columns["on, with liars"]):
         values = {each.name: each.value for each in column}
         assert values["spur: usable at the end"] >= 0.9, "\n".join(table(columns))
@@ -70,20 +88,20 @@ def six_hour_storm(kind: str) -> Survey:
 
 
 @pytest.mark.parametrize("kind", ["silence", "partition"])
-def test_a_six_hour_storm_is_weathered_only_by_widening(tmp_path, kind, request):
+def test_a_six_hour_storm_is_weathered(tmp_path, kind):
     """The small built-in storms end before the ice has left even a region that never grew."""
     scenario = load_scenario(six_hour_storm(kind).write(tmp_path))
     calm = run(storm.without_faults(scenario, tmp_path), tmp_path / "calm", 1)
     outcome = run(scenario, tmp_path / "on", 1)
     on = [*storm.judge(outcome), storm.later_traffic(outcome, calm, floor=UNSLEEPING_CALM)]
     text = "\n".join([*table({"on": on}), outcome.report.text()])
-    if kind == "silence":
-        off = storm.judge(run(scenario, tmp_path / "off", 1, ["widening"]))
-        assert any("coverage" in line for line in missed(list(off)))
-        assert not missed(on[:-1]), text
-        reason = "the hour after the silence takes 1.31 times the calm one's bytes"
-        request.applymarker(pytest.mark.xfail(strict=False, raises=AssertionError, reason=reason))
-    assert not missed(on), text
+    expect_every_promise(broken(outcome.report), text)
+    expect([each for each in on if each.name != outcome.promises().name], STORM_PROGRESS, text)
+
+
+def test_a_six_hour_silence_is_not_weathered_without_widening(tmp_path):
+    off = run(load_scenario(six_hour_storm("silence").write(tmp_path)), tmp_path / "off", 1, ["widening"])
+    assert any("coverage" in line for line in missed(list(storm.judge(off))))
 
 
 @pytest.mark.parametrize("kind", ["silence", "partition"])

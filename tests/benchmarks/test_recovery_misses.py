@@ -9,7 +9,7 @@ from benchmarks.campaign import run_seed
 from benchmarks.refills import trial
 from icestake.record.scars import scars_m
 from icestake.world.scenario import load_scenario
-from tests.open_bugs.marks import broken, may_miss_recovery
+from tests.open_bugs.marks import broken, expect_every_promise, may_miss_recovery
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_known_misses import CASES, LONG
 from tests.stake.surveys.test_stake_in_the_sim import judged
@@ -38,7 +38,8 @@ def test_frostmark_recovers_from_its_storm(tmp_path, request):
 
 @pytest.mark.parametrize("seed", [411, 414])
 def test_a_wiped_crowd_whose_frames_collide_recovers(seed):
-    assert not trial(("collisions", "half", seed), wipe_round=30).broken
+    wiped = trial(("collisions", "half", seed), wipe_round=30)
+    expect_every_promise(wiped.broken, wiped.breaches())
 
 
 def test_a_survey_recovers_from_random_faults(request):

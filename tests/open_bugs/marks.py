@@ -4,6 +4,8 @@ from collections.abc import Collection
 
 import pytest
 
+from tests.draws import progress
+
 
 def expect_failure(request: pytest.FixtureRequest, reason: str) -> None:
     """What the test has asserted so far must hold, and what follows must fail."""
@@ -15,6 +17,12 @@ def may_miss_recovery(request: pytest.FixtureRequest, broken: Collection[str]) -
     assert set(broken) <= {"recovery"}
     expect_failure(request, "error or reach does not always return in time")
     assert not broken
+
+
+def expect_every_promise(broken: Collection[str], detail: str) -> None:
+    """Only `recovery` is a matter of progress."""
+    assert set(broken) <= {"recovery"}, detail
+    progress("recovery", not broken, detail)
 
 
 def broken(report) -> list[str]:

@@ -22,6 +22,7 @@ from icestake.stake.ports import Frame, address
 from icestake.stake.radio import wire
 from icestake.stake.radio.neighbours import RANGE, Neighbours, Peer
 from icestake.stake.radio.outbox import Outbox
+from tests.draws import progress
 from tests.stake.net import MODEL, Net, grid, holds, opened, rewritten
 from tests.stake.test_stake_bad_input import mutated
 
@@ -120,9 +121,9 @@ def test_only_stakes_near_or_behind_the_neck_send_poses_and_they_fall_quiet(seed
     assert {size for _, _, size in sent} == {28}
     heard = [when for when, name, _ in sent if name == far[0]]
     first = sum(when < 20 for when in heard)
-    assert 10 * sum(when >= 80 for when in heard) / 8 < first  # in each 20 rounds, on average
     assert not any(name == "0,1" for _, name, _ in sent)
-    assert sum(when < 80 for when in heard) < 5 * first
+    progress("falls quiet", 10 * sum(when >= 80 for when in heard) / 8 < first, heard)  # in each 20 rounds, on average
+    progress("sends few before", sum(when < 80 for when in heard) < 5 * first, heard)
 
 
 def test_junk_in_a_pose_leaves_the_estimates_well_formed_and_the_spur_recovers():

@@ -3,7 +3,7 @@
 from icestake.stake.ports import address
 from icestake.stake.radio import wire
 from icestake.stake.radio.neighbours import MODES, RANGE
-from tests.rates import must
+from tests.draws import progress
 from tests.stake.net import CORNERS, ROUND_S, Net, grid, opened, reach_m, rewritten
 from tests.stake.surveys.test_sparse_surveys import MIDDLE, show_images
 
@@ -59,11 +59,11 @@ def test_an_image_that_moves_a_stake_far_does_not_make_it_usable_until_its_peers
 
     net.tamper = lambda name, frames: rewritten(frames, unplaced) if name == MIDDLE else frames
     was_open = net.run(12).is_open(MIDDLE)
-    must(net.covered(MIDDLE), "it is covered until the image comes")
+    assert net.covered(MIDDLE), "it is covered until the image comes"
     show_images(net, [50.0], sigma_m=0.8)
-    must(not net.run(20).covered(MIDDLE), "the image moves it")
-    must(reach_m(net.estimate(MIDDLE)) > 5.0, "it is not usable there")
-    assert was_open
+    assert not net.run(20).covered(MIDDLE), "the image moves it"
+    assert reach_m(net.estimate(MIDDLE)) > 5.0, "it is not usable there"
+    progress("stays open until the image", was_open)
 
 
 def test_a_step_cannot_carry_a_region_off_with_a_radio_that_reads_short():

@@ -13,7 +13,7 @@ from icestake.record.alarms import standing_alarms
 from icestake.record.handhelds import read_handhelds
 from icestake.record.reader import Record
 from icestake.stake.integrity.gaps.amnesia import Amnesia
-from tests.rates import must
+from tests.draws import progress
 from tests.world.support import make
 
 HOUR_S, COLUMNS, ROWS = 3600, 8, 6
@@ -156,11 +156,12 @@ def test_a_gap_that_tears_every_link_is_barred_within_30_rounds_500_m_away(tmp_p
     run_sim(scenario, run := tmp_path / "run", 1)
     clear = [shapely.from_wkb(row["clear"]) for row in read_handhelds([run])["team"]][number - 61 :]
     line = shapely.LineString([(x, -99), (x, 999)])
-    must(not any(each.intersection(line).length for each in clear[30:]), "the handheld bars the gap")
+    assert not any(each.intersection(line).length for each in clear[30:]), "the handheld bars the gap"
     cuts = [each for each in standing_alarms(Record(run), (number + 30) * 60) if each.kind == "cut"]
     across = [(stakes[int(each.stake[1:])]["x"] < x) != (stakes[int(each.about[1:])]["x"] < x) for each in cuts]
-    must(len(cuts) >= 15 and all(across), "the links across the gap are cut, and no others")
-    assert clear[0].intersection(line).length > 80 and clear[-1].area > 40_000
+    assert len(cuts) >= 15 and all(across), "the links across the gap are cut, and no others"
+    progress("shows the ground before", clear[0].intersection(line).length > 80, clear[0].intersection(line).length)
+    progress("shows other ground after", clear[-1].area > 40_000, clear[-1].area)
 
 
 def test_a_gap_that_closes_is_clear_again(tmp_path):
@@ -199,7 +200,8 @@ def test_a_gap_stays_barred_if_one_side_loses_its_disks_soon_after_the_other(tmp
     ],
 )
 def test_one_stake_that_is_moved_or_misreads_is_no_crevasse(tmp_path, fault):
-    assert not Glacier(tmp_path, 5, [fault]).raised
+    raised = Glacier(tmp_path, 5, [fault]).raised
+    progress("no false `opening`", not raised, raised)
 
 
 def test_two_stakes_that_are_replanted_at_once_take_back_the_gap_that_their_neighbour_sees(tmp_path):

@@ -5,7 +5,6 @@ import pytest
 from icestake.field.survey import Survey
 from icestake.record.reader import Record
 from icestake.stake.ledger.backlog import Load
-from tests.rates import must
 from tests.stake.hazard_map.test_cracks import HOUR_S, LINE, Glacier, move
 
 
@@ -28,9 +27,9 @@ def test_a_gap_is_barred_though_no_reading_of_it_can_be_stored(tmp_path, width_m
     survey = Survey([glacier.run])
     assert survey.links.t_s.max() < 3 * HOUR_S
     before, after = (each.ground().clear for each in survey.moments([4 * HOUR_S, 4.5 * HOUR_S]))
-    must(before.intersection(LINE).length > 200 and not after.intersects(LINE), "the field tools bar the gap")
-    must(not any(clear.intersection(LINE).length for clear in glacier.clear(4.5)), "the handheld bars it")
-    must(any(clear.intersection(LINE).length for clear in glacier.clear(3.5, 4)), "it showed that ground before")
+    assert before.intersection(LINE).length > 200 and not after.intersects(LINE), "the field tools bar the gap"
+    assert not any(clear.intersection(LINE).length for clear in glacier.clear(4.5)), "the handheld bars it"
+    assert any(clear.intersection(LINE).length for clear in glacier.clear(3.5, 4)), "it showed that ground before"
     if width_m == 2:  # a bank that has moved further needs new readings to find its place
         assert glacier.clear(4.5)[-1].area > 10_000
 

@@ -13,7 +13,7 @@ from icestake.record.alarms import standing_alarms
 from icestake.record.reader import Record
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.integrity.gaps.unranged import UnrangedLinks
-from tests.rates import must
+from tests.draws import progress
 from tests.stake.hazard_map.test_cracks import EAST, HOUR_S, LINE, Glacier, move
 from tests.stake.net import MODEL
 from tests.stake.plots import Plot
@@ -23,12 +23,12 @@ RADIOS = {"radio": {"range_m": 120}, "ranging": {"range_m": 90}}
 
 def test_a_gap_that_ends_all_ranging_is_barred_though_frames_still_cross_it(tmp_path):
     glacier = Glacier(tmp_path, 3.8, [move([65, 0], hour=2.6)], **RADIOS)
-    must(not any(clear.intersection(LINE).length for clear in glacier.clear(3.1)), "the handheld bars the gap")
+    assert not any(clear.intersection(LINE).length for clear in glacier.clear(3.1)), "the handheld bars the gap"
     before, after = (each.ground().clear for each in Survey([glacier.run]).moments([2.6 * HOUR_S, 3.1 * HOUR_S]))
     is_barred = before.intersection(LINE).length > 200 and not after.intersects(shapely.box(189, 0, 200, 220))
-    must(is_barred, "the field tools bar it")
-    must(glacier.clear(3.1)[-1].area > 8_000, "the handheld still shows other ground")
-    glacier.assert_barred_from(3.1)
+    assert is_barred, "the field tools bar it"
+    assert glacier.clear(3.1)[-1].area > 8_000, "the handheld still shows other ground"
+    progress("shows a hectare", glacier.clear(3.1)[-1].area > 10_000, glacier.clear(3.1)[-1].area)
 
 
 def test_such_a_gap_is_cut_within_thirty_rounds_on_batteries_too(tmp_path):

@@ -4,7 +4,6 @@ import pytest
 
 from icestake.field.survey import Survey
 from icestake.record.check import check_runs
-from tests.rates import must
 from tests.stake.hazard_map.test_cracks import HOUR_S, LINE, Glacier, crash, move
 
 EVERYONE, FIXES_S = {"all": True}, 2 * HOUR_S
@@ -30,16 +29,16 @@ def no_fixes(from_h):
 )
 def test_a_gap_raises_its_alarm_before_the_first_fix_and_is_barred_after_it(tmp_path, faults, keys):
     glacier = Glacier(tmp_path, 2.7, [*faults, move([3, 0], hour=1.2)], **keys)
-    must(glacier.standing and glacier.raised[0]["t_s"] < FIXES_S, "an alarm comes before the first fix")
+    assert glacier.standing and glacier.raised[0]["t_s"] < FIXES_S, "an alarm comes before the first fix"
     is_across = all((each["stake"] in glacier.west) != (each["about"] in glacier.west) for each in glacier.raised)
-    must(is_across, "each alarm is about a link across the gap")
+    assert is_across, "each alarm is about a link across the gap"
     clear = Survey([glacier.run]).at().ground().clear
-    must(not clear.intersection(LINE).length, "the gap is barred")
+    assert not clear.intersection(LINE).length, "the gap is barred"
     report = check_runs(glacier.run, central=False)
-    must(report.holds, f"the promises hold:\n{report.text()}")
+    assert report.holds, f"the promises hold:\n{report.text()}"
     acks = [row for row in report.run.record.table("acks").to_pylist() if row["last_s"] > 0.3 * HOUR_S]
     is_dated = all(FIXES_S <= row["first_s"] <= row["last_s"] <= row["t_s"] + 10 for row in acks)
-    must(acks and is_dated, "no reading is dated before the first fix")
+    assert acks and is_dated, "no reading is dated before the first fix"
     assert clear.area > 0
     assert clear.area > 10_000
 

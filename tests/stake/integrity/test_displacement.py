@@ -11,7 +11,7 @@ from icestake.stake.ports import address
 from icestake.stake.radio.neighbours import tag_of
 from icestake.world.builtin import Layout, survey
 from icestake.world.scenario import load_scenario
-from tests.rates import must
+from tests.draws import progress
 from tests.stake.net import Net, grid, reach_m
 
 MOVED, GPS = "2,2", ("0,0", "0,6", "6,0", "6,6")
@@ -96,9 +96,10 @@ def test_a_stake_that_loses_most_links_claims_no_place_until_the_others_have_bee
     ranges_m, life = net._range_m, net.stakes[MOVED].life
     net._range_m = lambda a, b: None if MOVED in (a, b) else ranges_m(a, b)
     net.only[MOVED] = left
-    must(reach_m(net.run(22).estimate(MOVED)) > 50, "it claims no place")
+    assert reach_m(net.run(22).estimate(MOVED)) > 50, "it claims no place"
     net._range_m = ranges_m
-    assert reach_m(net.run(15).estimate(MOVED)) < 10 and net.stakes[MOVED].life is life
+    progress("has its place back", (reach := reach_m(net.run(15).estimate(MOVED))) < 10, reach)
+    assert net.stakes[MOVED].life is life
 
 
 def test_ranges_that_are_equal_by_chance_hide_no_move():

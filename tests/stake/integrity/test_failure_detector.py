@@ -20,7 +20,7 @@ from icestake.stake.radio.outbox import Outbox
 from icestake.storage.memory import MemoryDisk
 from icestake.world.builtin import Layout, survey
 from icestake.world.scenario import load_scenario
-from tests.rates import must
+from tests.draws import progress
 from tests.stake.net import MODEL, Net, grid, opened, sealed
 
 ROUND_S = 60
@@ -88,8 +88,9 @@ def test_a_storm_loses_only_the_stake_that_does_not_come_back(tmp_path, kind):
 
 def test_dead_links_lose_nobody(tmp_path):
     record, _ = run(tmp_path, lambda ids: [], 400, radio={"outage_share": 0.1})
-    must(not ever_lost(record), "no stake is named as lost")
-    assert not [row for row in record.table("alarms").to_pylist() if row["kind"] == "cut"]
+    assert not ever_lost(record), "no stake is named as lost"
+    cuts = [row for row in record.table("alarms").to_pylist() if row["kind"] == "cut"]
+    progress("no false `cut`", not cuts, cuts)
 
 
 def test_the_links_across_a_partition_are_cut_until_it_ends(tmp_path):

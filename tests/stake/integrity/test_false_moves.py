@@ -2,10 +2,9 @@
 
 import shutil
 
-import pytest
-
 from icestake.record.reader import Record
 from icestake.world.scenario import load_scenario
+from tests.draws import progress
 from tests.stake.integrity.test_failure_detector import fault, run
 from tests.stake.surveys.test_awkward_ground import CASES
 from tests.stake.surveys.test_stake_in_the_sim import judged
@@ -32,10 +31,8 @@ def test_a_moved_group_gives_up_its_place_though_its_neighbours_take_the_move_fo
     assert report.promises["honest"].holds and not named, report.text()
 
 
-@pytest.fixture(scope="module")
-def moved_for_70_rounds(tmp_path_factory):
+def moved_for_70_rounds(folder):
     """For each moved stake, the round in which it was first named, and whether it was usable in each round."""
-    folder = tmp_path_factory.mktemp("moved")
     path = shutil.copytree(CASES / "moved-beside-a-pause", folder / "case") / "scenario.toml"
     path.write_text(path.read_text().replace("duration_s = 4800", "duration_s = 6600"))
     scenario = load_scenario(path)
@@ -47,10 +44,8 @@ def moved_for_70_rounds(tmp_path_factory):
     return [(named.get(scenario.stakes.ids[row]), usable[:, row]) for row in scenario.faults[0].stakes]
 
 
-def test_every_stake_of_a_moved_group_raises_the_alarm_before_it_is_usable_again(moved_for_70_rounds):
-    assert not any(usable[70:named].any() for named, usable in moved_for_70_rounds)
-    assert sum(usable[-1] for _, usable in moved_for_70_rounds) >= 3
-
-
-def test_every_stake_of_a_moved_group_is_named_within_70_rounds(moved_for_70_rounds):
-    assert all(named for named, _ in moved_for_70_rounds)
+def test_every_stake_of_a_moved_group_is_named_within_70_rounds(tmp_path):
+    moved = moved_for_70_rounds(tmp_path)
+    assert not any(usable[70:named].any() for named, usable in moved), "none is usable again before it is named"
+    progress("three are usable again", sum(usable[-1] for _, usable in moved) >= 3)
+    progress("all are named", all(named for named, _ in moved), [named for named, _ in moved])

@@ -2,7 +2,7 @@
 
 from icestake.stake.integrity.move_notice import NEWS, NEWS_HOPS, WARNING_HOPS, Notice
 from icestake.stake.ports import Ellipse, address
-from tests.rates import must
+from tests.draws import progress
 from tests.stake.integrity.test_displacement import moved_alarms, settled
 from tests.stake.net import ROUND_S, Net, grid, opened
 
@@ -40,11 +40,11 @@ def test_a_mistaken_stake_at_a_storms_rim_restarts_nobody_and_closes_only_the_gr
     begin_again_and_warn(net, "3,4")
     far = [name for name in net.places if name >= "8"]
     rounds = [(all(map(net.run(1).covered, net.places)), all(map(net.is_open, far))) for _ in range(50)]
-    must(all(is_covered for is_covered, _ in rounds), "every stake is covered")
-    must({name for name, _ in lives(net) - before} == {"3,4"}, "no other stake restarts")
-    must(not moved_alarms(net), "no stake is named as moved")
-    assert all(is_open for _, is_open in rounds)
-    assert net.is_open("3,4") and net.is_open("4,4")
+    assert all(is_covered for is_covered, _ in rounds), "every stake is covered"
+    assert {name for name, _ in lives(net) - before} == {"3,4"}, "no other stake restarts"
+    assert not moved_alarms(net), "no stake is named as moved"
+    progress("far stakes stay open", all(is_open for _, is_open in rounds))
+    progress("near ones reopen", net.is_open("3,4") and net.is_open("4,4"))
 
 
 def test_a_false_alarm_among_stakes_without_a_place_names_and_restarts_no_other():

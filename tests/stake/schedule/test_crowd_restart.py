@@ -4,6 +4,7 @@ import pytest
 
 from icestake.engines.sim import run_sim
 from icestake.record.reader import Record
+from tests.draws import progress
 from tests.stake.plots import SPACING_M, Plot
 
 BACK = 48  # the round
@@ -17,4 +18,5 @@ def test_a_restart_that_loses_one_disk_at_most_reopens_a_crowd_within_50_rounds(
     faults = [plot.fault("crash", BACK - 3, 3, plot.select(slice(wiped, None)))]
     faults += [plot.fault("crash", BACK - 3, 3, plot.select([0]), disk="empty")] * wiped
     run_sim(plot.scenario(tmp_path, BACK + 50, radio={"collisions": True}, fault=faults), tmp_path / "run", 1)
-    assert Record(tmp_path / "run").snapshot(60.0 * (BACK + 50)).usable.mean() > 0.9
+    usable = Record(tmp_path / "run").snapshot(60.0 * (BACK + 50)).usable.mean()
+    progress("reopens", usable > 0.9, usable)

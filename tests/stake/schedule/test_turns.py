@@ -14,6 +14,7 @@ from icestake.stake.schedule.turns import turns_of
 from icestake.stake.stake import Stake
 from icestake.world.builtin import Layout, survey
 from icestake.world.scenario import load_scenario
+from tests.draws import progress
 from tests.stake.net import BOX, ROUND_S
 from tests.stake.plots import Plot
 from tests.stake.surveys.test_stake_in_the_sim import judged
@@ -100,7 +101,8 @@ def heard_per_frame(folder):
 def test_turns_get_more_of_a_cold_starts_frames_through(tmp_path, monkeypatch):
     in_turns = heard_per_frame(tmp_path / "turns")
     monkeypatch.setattr(timetable, "FEWEST_TURNS", math.inf)
-    assert in_turns > 1.15 * heard_per_frame(tmp_path / "at random")
+    at_random = heard_per_frame(tmp_path / "at random")
+    progress("15% more are heard", in_turns > 1.15 * at_random, in_turns / at_random)
 
 
 def test_hourly_rounds_with_collisions_leave_no_stake_a_day_without_evidence(tmp_path):

@@ -9,7 +9,8 @@ from icestake.stake.ports import address
 from icestake.stake.radio.spacing import CLEAR, HEMMED, PACKED, UNTOLD, Near, spacing_of
 from icestake.world.builtin import Layout, survey
 from icestake.world.scenario import load_scenario
-from tests.stake.net import Net, grid
+from tests.draws import progress
+from tests.stake.net import Net, grid, reach_m
 from tests.stake.surveys.test_stake_in_the_sim import judged
 
 GRID = grid(4, 50.0)
@@ -35,15 +36,21 @@ def test_stakes_beside_a_tight_net_keep_their_other_neighbours(net):
 @pytest.fixture(scope="module")
 def open_by(net) -> dict[int, bool]:
     """Whether all stakes are open before a restart of them all, and so many rounds after it."""
-    before = all(map(net.is_open, net.places))
+
+    def are_all_open(rounds):
+        net.run(rounds)
+        assert all(net.is_open(name) for name in net.places if reach_m(net.estimate(name)) <= 5), "usable and covered"
+        return all(map(net.is_open, net.places))
+
+    before = are_all_open(0)
     for name in net.places:
         net.boot(name)
-    return {0: before, 25: all(map(net.run(25).is_open, net.places)), 30: all(map(net.run(5).is_open, net.places))}
+    return {0: before, 25: are_all_open(25), 30: are_all_open(5)}
 
 
 def test_a_survey_with_a_tight_net_maps_and_comes_back_after_a_restart(open_by):
-    assert open_by[0]
-    assert open_by[30]
+    progress("maps", open_by[0])
+    progress("reopens in 30 rounds", open_by[30])
 
 
 def test_both_ends_of_a_link_keep_its_readings_while_a_restarted_crowd_chooses_its_peers(net, open_by):
@@ -59,7 +66,7 @@ def test_both_ends_of_a_link_keep_its_readings_while_a_restarted_crowd_chooses_i
 
 
 def test_a_survey_with_a_tight_net_is_back_within_25_rounds(open_by):
-    assert open_by[25]
+    progress("reopens in 25 rounds", open_by[25])
 
 
 @pytest.mark.parametrize(
