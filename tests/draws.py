@@ -30,7 +30,7 @@ _found = {"misses": {}, "breaches": {}}  # by the test that is running: each one
 
 def progress(name, holds, detail=""):
     if not holds:
-        _found["misses"][name] = detail
+        _found["misses"][name] = str(detail)
 
 
 def without_draw(nodeid):

@@ -97,7 +97,7 @@ def toy(pytester, monkeypatch):
     [
         ("progress('soon', True)", [], "passed"),
         ("progress('soon', False)", [], "failed"),
-        ("progress('soon', False)", ["soon"], "xfailed"),
+        ("progress('soon', False, [1])", ["soon"], "xfailed"),
         ("progress('soon', True)", ["soon"], "failed"),
         ("progress('soon', False); progress('wide', False)", ["soon"], "failed"),
         ("progress('soon', False)", ["soon", "wide"], "failed"),
