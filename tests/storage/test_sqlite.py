@@ -266,6 +266,22 @@ def test_a_slot_with_a_flipped_bit_is_empty_and_one_of_an_earlier_release_is_rea
         if is_set_aside:
             disk.set_aside()
         assert [disk.slot(name) for name in ("survey", "sound", "earlier")] == [b"", b"kept", b"unchecked"]
+        assert [disk.is_spoilt(name) for name in ("survey", "sound", "earlier", "unused")] == [True] + [False] * 3
+
+
+@pytest.mark.parametrize("readings", [0, 5])
+def test_slots_that_a_salvage_cannot_read_are_spoilt_if_it_keeps_readings(path, readings):
+    with closing(SqliteDisk(path)) as disk:
+        disk.commit(Changes(add=some(readings), slots=[("holes", b"a doubt")]))
+    data = bytearray(path.read_bytes())
+    page = data.index(b"a doubt") // 1024 * 1024
+    data[page : page + 1024] = b"\xff" * 1024
+    path.write_bytes(data)
+    with closing(SqliteDisk(path)) as disk:
+        disk.set_aside()
+        assert len(read_disk(path)) == readings and disk.is_spoilt("holes") == bool(readings)
+        disk.commit(Changes(slots=[("holes", b"")]))
+        assert not disk.is_spoilt("holes")
 
 
 def test_a_slot_that_an_earlier_release_rewrote_after_this_one_is_read(path):

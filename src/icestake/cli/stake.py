@@ -160,7 +160,9 @@ def _as_text(report: Mapping[str, Any], ids: Mapping[int, str]) -> str:
         lines.append(f"PROBLEM   with its receiver: {problem}")
     if not report.get("is_time_proven", True):
         lines.append("time      NOT PROVED: it takes no reading until a receiver's date reaches it")
-    if report.get("is_unable"):
+    if any(each["kind"] == "disk" for each in report["alarms"]):
+        lines.append("takes     NO READINGS: its disk is full or failing; make room on it, or replace it")
+    elif report.get("is_unable"):
         lines.append("takes     NO READINGS: its radio could not refill a lost disk in time; its log has the remedy")
     else:
         lines.append(f"holds     {report['uncollected_share']:.0%} of the uncollected readings that it can protect")

@@ -29,6 +29,7 @@ CAUSES = {
     "vanished": "vanished, and may have fallen in",
     "gap": "beside a possible gap; probe before you go near",
     "overdue": "long unheard at the office; check the gateway too",
+    "disk": "disk is full or failing, and takes no readings; make room on it, or replace it",
     "full": "log full, and taking no readings",
     "flat": "battery is flat",
     "battery": f"battery will be flat within {LOW_DAYS:.0f} days",
@@ -259,7 +260,7 @@ def _causes(moment: Moment, ground: Ground) -> dict[str, np.ndarray]:
         rows["battery"] = _low_rows(moment, drawn)
         rows["vanished"] = np.setdiff1d(rows["vanished"], rows["flat"])
     rows["overdue"] = stakes.stake[moment.overdue & _are_unheard(moment)]
-    for kind in ("moved", "speed", "gps", "ranging", "clock", "unproven"):
+    for kind in ("moved", "speed", "gps", "ranging", "clock", "unproven", "disk"):
         about = {row_of[alarm.about] for alarm in alarms if alarm.kind == kind and alarm.about in row_of}
         rows[kind] = np.array(sorted(about), int)
     return {cause: np.setdiff1d(own, moment.written_off) for cause, own in rows.items()}

@@ -24,6 +24,7 @@ from icestake.record.causes import CAUSES
 from icestake.record.energy import LOW_DAYS
 from icestake.record.estimates import Estimates
 from icestake.record.hazards import damage_text
+from icestake.record.machines import Life
 from icestake.record.office_parts import is_office
 from icestake.record.promises.budget import WINDOW_S
 from icestake.record.run import Run, open_run
@@ -96,7 +97,8 @@ def read_status(runs: Sequence[Path], at: Time | None = None) -> Data:
         "behind_s": lag_s,
         "skipped_rounds": int(run.machines.totals.get("skipped_rounds", 0)),
         "missing_hosts": run.machines.missing,
-        "short_of_copies": _short_of_copies(run),
+        "short_of_copies": [life.host for life in _reporting(run) if life.is_short_of_copies],
+        "hosts_with_failing_disks": [life.host for life in _reporting(run) if life.failing_disks],
         "open_share": {"now": _mean(usable[rows]), "mean": mean_usable, "from_round": first_round},
         "closed_by": dict(Counter(each for each in causes if each is not None).most_common()),
         "silent": names[rows[silent[rows]]].tolist(),
@@ -156,11 +158,11 @@ def _causes(
     return causes
 
 
-def _short_of_copies(run: Run) -> list[int]:
-    """Of the hosts that still report."""
+def _reporting(run: Run) -> list[Life]:
+    """The newest lives of the hosts that still report."""
     newest = {life.host: life for life in sorted(run.machines.lives, key=lambda life: (life.generation, life))}
     lately_s = max((life.counted_s for life in newest.values()), default=0.0)
-    return [host for host, life in newest.items() if life.is_short_of_copies and life.last_s >= lately_s]
+    return [life for life in newest.values() if life.last_s >= lately_s]
 
 
 def _counted(run: Run, t_s: float) -> np.ndarray:
@@ -232,8 +234,11 @@ def describe(status: Data) -> str:
     if missing := status["missing_hosts"]:
         lines.append(f"The stakes of {len(missing):,} other hosts are left out; give their folders too.")
     if short := status["short_of_copies"]:
-        named = ", ".join(map(str, short[:_NAMED])) + f" and {len(short) - _NAMED:,} more" * (len(short) > _NAMED)
-        lines.append(f"Host {named} reached too few others lately: readings may not outlive a rack or two machines.")
+        lines.append(f"{_hosts(short)} reached too few others lately: readings may not outlive a rack or two machines.")
+    if failing := {each["about"] for each in status["alarms"] if each["kind"] == "disk"}:
+        lines.append(f"{len(failing):,} stakes take NO READINGS, since their disks are full or failing.")
+    if hosts := status["hosts_with_failing_disks"]:
+        lines.append(f"{_hosts(hosts)} cannot use its stakes' disks: make room in its --data, or replace the machine.")
     if unable := status["unable"]:
         lines.append(f"{len(unable):,} stakes {UNABLE}")
     lines += [f"WARNING: {each}." for each in status["damaged_hazards"]]
@@ -242,6 +247,10 @@ def describe(status: Data) -> str:
     if status["stakes"]:
         lines += ["", *(f"{name:<12}{value}" for name, value in _rows(status))]
     return "\n".join(lines)
+
+
+def _hosts(hosts: list[int]) -> str:
+    return f"Host {', '.join(map(str, hosts[:_NAMED]))}" + f" and {len(hosts) - _NAMED:,} more" * (len(hosts) > _NAMED)
 
 
 def _rows(status: Data) -> Iterator[tuple[str, str]]:

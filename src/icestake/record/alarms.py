@@ -45,6 +45,10 @@ class AlarmLog:
         for _, stake, about, kind in standing:
             self._standing.setdefault(stake, set()).add((about, kind))
 
+    def count(self, kind: str) -> int:
+        """Of the stakes that hold an alarm of this kind about themselves."""
+        return sum((stake, kind) in alarms for stake, alarms in self._standing.items())
+
     def restart(self, stake: str) -> None:
         if stake in self._standing:
             self._restarted.add(stake)

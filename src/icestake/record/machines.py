@@ -43,6 +43,7 @@ class Life(NamedTuple):
     is_short_of_copies: bool = False  # it reached too few machines or racks, at its newest report
     generation: int = 0  # of the roster's change that gave its machine the place
     skips_s: Sequence[Sequence[float]] = ()  # the spans in which its skipped rounds lie
+    failing_disks: int = 0  # of its stakes, at its newest report
 
 
 class Site(NamedTuple):
@@ -167,4 +168,5 @@ def _life(report: dict[str, Any], end_s: float) -> Life:
         is_short,
         report.get("generation", 0),
         report.get("skips_s", [(0.0, end_s)]),
+        report.get("failing_disks", 0),
     )

@@ -15,8 +15,8 @@ from icestake.stake.integrity.failure_detector import FailureDetector
 from icestake.stake.integrity.last_move import keep_move
 from icestake.stake.integrity.severed_links import SeveredLinks
 from icestake.stake.ledger.capacity import means_of
-from icestake.stake.ledger.disk import Disk
 from icestake.stake.ledger.ledger import Ledger
+from icestake.stake.ledger.patient_disk import PatientDisk
 from icestake.stake.ledger.records import tag
 from icestake.stake.model import Model
 from icestake.stake.past import Past
@@ -52,7 +52,7 @@ class Incarnation:
         self,
         config: StakeConfig,
         model: Model,
-        disk: Disk,
+        disk: PatientDisk,
         clock: Timekeeper,
         transmitter: Transmitter,
         alarms: Alarms,
@@ -62,7 +62,7 @@ class Incarnation:
         move: Move | None = None,
     ) -> None:
         self._transmitter, budget = transmitter, transmitter.budget
-        self._model, self._clock, self._budget, self._alarms = model, clock, budget, alarms
+        self._model, self._clock, self._budget, self._alarms, self._disk = model, clock, budget, alarms, disk
         self._address = own = address(config.id)
         self._planner, timetable = planner, planner.timetable
         self._timetable, self._is_on_battery = timetable, planner.is_on_battery
@@ -98,13 +98,16 @@ class Incarnation:
         )
         if not model.replayed:
             relay.subscribe(anchors.disputes.flood, self._hear_disputes)
-        blank_s = now_s if ledger.evidence_s is None and past.may_be_known else None
+        is_blank = ledger.evidence_s is None and past.may_be_known
         if past is Past.UNKNOWN or (clock.timer_s and not move):  # its boot could not tell how long it was away
             newest = ledger.recall(1)
             note_hole(disk, newest[-1].t_s if newest else 0.0, now_s)
-            blank_s = blank_s if newest else now_s
-        known = self._failure_detector.unheard, move is not None, blank_s, past.is_new, anchors.frame.joined_lists
+            is_blank |= not newest
+        wipe = now_s, is_blank, past.is_new
+        known = self._failure_detector.unheard, move is not None, *wipe, anchors.frame.joined_lists
         self._mapper = Mapper(neighbours, alarms, budget, disk, model, seed, "map" not in without, *known)
+        if self._mapper.has_unknown_past:
+            self.notes.append("what its disk said of earlier wipes and gaps is damaged, so it doubts its links' past")
         self._mapper.is_unproven = anchors.beacons.has_unproven
         relay.subscribe(self._mapper.sweeper.flood, self._mapper.sweeper.hear_bookings)
         watchers = self._ranger, vigil, Pings(budget, model), self._failure_detector, self._mapper
@@ -209,6 +212,8 @@ class Incarnation:
         self._take_readings(*self._books.take_said(now_s))
         self._alarms.set(self._address, "moved", self.displacement.alarm.stands(now_s))
         self._alarms.set(self._address, "spares", self.ledger.is_short_of_room)
+        self._disk.catch_up()
+        self._alarms.set(self._address, "disk", self._disk.is_behind or self.ledger.is_failing)
         output = self._books.report(Output(payloads, estimate, [], self.notes, self._alarms.take()))
         self._speaker.demand(self.locator.censor.settled)
         self.ledger.admission.is_busy = not self.locator.censor.settled

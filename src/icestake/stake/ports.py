@@ -279,7 +279,7 @@ class Explanation(NamedTuple):
 
 class Alarm(NamedTuple):
     about: int  # a radio address, which may be the stake's own
-    kind: str  # gps, ranging, moved, clock, lost, cut, opening, speed, spares or unproven
+    kind: str  # gps, ranging, moved, clock, lost, cut, opening, speed, spares, unproven or disk
     raised: bool  # or cleared
 
 

@@ -12,6 +12,7 @@ from icestake.stake.flood.relay import Relay
 from icestake.stake.incarnation import Incarnation
 from icestake.stake.integrity.displacement import Move
 from icestake.stake.ledger.disk import Disk
+from icestake.stake.ledger.patient_disk import PatientDisk
 from icestake.stake.model import model_of
 from icestake.stake.ports import Explanation, Fix, Frame, Gauges, Mark, Output, Reading, Sleep, StakeConfig, address
 from icestake.stake.radio.bucket import first_time_s
@@ -37,6 +38,7 @@ class Stake:
     def __init__(self, config: StakeConfig, disk: Disk, now_s: float) -> None:
         model = model_of(config.sheet, config.box, config.round_s, config.replayed)
         self.address, self.alarms = address(config.id), Alarms()
+        disk = PatientDisk(disk)
         found = past.found_on(disk)
         self._clock = Timekeeper(model, disk, self.address, now_s, first_time_s(config))
         self.past = past.at_boot(found, config, self._clock.now_s)  # of its current life

@@ -85,6 +85,9 @@ class MemoryDisk:
     def slot(self, name: str) -> bytes:
         return self._slots.get(name, b"")
 
+    def is_spoilt(self, name: str) -> bool:
+        return False
+
     def evidence_s(self) -> float | None:
         return self._evidence_s
 

@@ -34,6 +34,7 @@ DAMAGED, REPLACED = ".damaged", ".replaced"  # end the names of files that were 
 SURVEY_SLOT = "survey"  # on a real stake's disk: its start, CRS and any name, as JSON
 COUNT_SLOT, OPEN = "count", b" open"  # likewise: its rows in digits, and that word while newer ones may be in its log
 COMMITS_SLOT = "counted"  # likewise: its commits, big-endian. It sorts next to the count, to share its page
+_SLOTS_LOST = "slots lost"  # on a disk whose readings were salvaged, though not all of its slots were
 _SLOT_CRC = "#crc"  # ends the name of the slot that holds another's checksum
 _SALVAGED = ".salvaged"  # the file that is about to replace a damaged one
 _WHOLE = ".whole"  # the file as its damaged log would leave it, while that is read
@@ -160,6 +161,12 @@ class SqliteDisk:
     def slot(self, name: str) -> bytes:
         with self._open() as cursor:
             return _slot(cursor, name)
+
+    def is_spoilt(self, name: str) -> bool:
+        with self._open() as cursor:
+            state = _checked_slot(cursor, name)
+            is_missing = not cursor.execute("SELECT 1 FROM slots WHERE name = ?", (name,)).fetchone()
+            return state is None or (is_missing and bool(_slot(cursor, _SLOTS_LOST)))
 
     def evidence_s(self) -> float | None:
         return self._cell("stake", "evidence_s", "real")
@@ -384,10 +391,14 @@ def read_slot(path: Path, name: str) -> bytes:
 
 
 def _slot(cursor: sqlite3.Cursor, name: str) -> bytes:
-    """One that fails its checksum is empty. Earlier releases wrote none."""
+    return _checked_slot(cursor, name) or b""
+
+
+def _checked_slot(cursor: sqlite3.Cursor, name: str) -> bytes | None:
+    """None if it fails its checksum. Earlier releases wrote none."""
     query = "SELECT max(state) FROM slots WHERE name = ? AND typeof(state) = 'blob'"
     state, crc = (cursor.execute(query, (each,)).fetchone()[0] or b"" for each in (name, name + _SLOT_CRC))
-    return state if crc in (b"", _slot_crc(state)) else b""
+    return state if crc in (b"", _slot_crc(state)) else None
 
 
 def read_entries(path: Path) -> list[Entry]:
@@ -491,10 +502,14 @@ def _salvage(path: Path, more: list[Entry]) -> bytes:
         new.executescript(f"{_SETTINGS} BEGIN")
         entries = (entry for state in states for entry in sound_entries(state, owner_of(path)))
         _create(new, map(_row, {_meant(entry): entry for entry in (*entries, *more)}.values()))
+        has_slots = False
         for state in states:
             with suppress(sqlite3.Error, UnicodeDecodeError), closing(_connect_to_read(state)) as old:
                 new.executemany("REPLACE INTO slots VALUES (?, ?)", old.execute("SELECT name, state FROM slots"))
+                has_slots = True
                 new.executemany("UPDATE stake SET evidence_s = ?", old.execute("SELECT evidence_s FROM stake"))
+        if not has_slots:
+            new.execute("REPLACE INTO slots SELECT ?, x'01' FROM logs LIMIT 1", (_SLOTS_LOST,))
         whole.unlink(missing_ok=True)
         return new.serialize()
 

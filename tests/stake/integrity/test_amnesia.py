@@ -17,7 +17,7 @@ OWN, PEERS = 99, range(1, 7)
 
 def booted(disk, blank_s, first_s, is_new=False):
     """All its links have readings from `first_s` on."""
-    amnesia = Amnesia(SimpleNamespace(address=OWN), disk, blank_s, is_new)
+    amnesia = Amnesia(SimpleNamespace(address=OWN), disk, blank_s or first_s, blank_s is not None, is_new)
     amnesia.take([Reading(OWN, peer, first_s, 50.0) for peer in PEERS])
     return amnesia
 
@@ -26,7 +26,7 @@ def back(disk, firsts_s, *holes):
     """After these holes, with links to peers 1, 2 and so on that were first read at these times."""
     for from_s, to_s in holes:
         note_hole(disk, from_s, to_s)
-    amnesia = Amnesia(SimpleNamespace(address=OWN, peers=range(1, len(firsts_s) + 1)[:16]), disk, None)
+    amnesia = Amnesia(SimpleNamespace(address=OWN, peers=range(1, len(firsts_s) + 1)[:16]), disk, max(firsts_s), False)
     amnesia.take([Reading(OWN, peer, first_s, 50.0) for peer, first_s in enumerate(firsts_s, 1)])
     return amnesia
 
@@ -122,3 +122,27 @@ def test_one_new_link_is_enough_if_it_leads_where_no_older_one_does(bearing_deg,
     amnesia = back(MemoryDisk("s"), [OLD_S] * 5 + [NEW_S], HOLE)
     amnesia.look(7000.0, lambda among: {each: offsets[each] for each in among})
     assert amnesia.is_blind == is_blind
+
+
+class Spoilt(MemoryDisk):
+    def spoil(self, name):
+        self.spoilt, self._slots[name] = name, b""
+
+    def is_spoilt(self, name):
+        return name == getattr(self, "spoilt", None)
+
+
+@pytest.mark.parametrize("slot", ["holes", "whole since"])
+@pytest.mark.parametrize("is_far_end_whole", [False, True])
+def test_a_stake_that_cannot_read_its_doubts_is_blind_until_its_far_ends_vouch(slot, is_far_end_whole):
+    booted(disk := Spoilt("s"), 5000.0, 5060.0)
+    if slot != "holes":
+        booted(disk := Spoilt("s"), 5000.0, 5060.0, is_new=True)
+    disk.spoil(slot)
+    asker = booted(disk, None, 5060.0)
+    assert asker.is_blind and asker.is_asking(7000.0)
+    for tag in PEERS:
+        peer = booted(MemoryDisk("p"), 5000.0, 5060.0, is_new=is_far_end_whole)
+        peer.hear(7000.0, word(asker))
+        asker.hear(7100.0, word(peer, tag))
+    assert asker.is_blind == (not is_far_end_whole)

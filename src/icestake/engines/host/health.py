@@ -79,6 +79,7 @@ class Health:
             "worst_lag_wall_s": round(worst_lag_s, 3),
             "cpu_s": round(sum(usage.cpu_s for usage in usages) + engine_cpu_s, 3),
             "engine_cpu_s": round(engine_cpu_s, 3),
+            "failing_disks": counts["failing_disks"],
             **{name: counts[name] for name in COUNTS},
         }
         if self.address:

@@ -16,6 +16,7 @@ LEASE_ROUNDS = 20  # an entry is written at least this often
 UNKNOWN_DOWNTIME_S = 365 * DAY_S  # the longest that is allowed for
 MOST_CLOCK_ERROR_S = 150.0  # clocks that are worse than this are not trusted to agree
 BRIEF_HOLE_S = 600.0  # a disk that is no older can lack only links that had hardly begun, as after any reboot
+_FIRST_S = 1.0  # a neighbour that has never had a hole says that it is whole since zero, which must be earlier
 SLOT = "clock"
 _ENTRY = struct.Struct("<7d")
 _WAKE = struct.Struct("<2d")
@@ -32,6 +33,10 @@ class Hole(NamedTuple):
     to_s: float
     heard_s: float  # the same, or the earlier time from before which a neighbour has forgotten its links
 
+    @property
+    def is_unknown(self) -> bool:
+        return self.from_s == _FIRST_S
+
 
 class Entry(NamedTuple):
     time_s: float  # survey time
@@ -46,7 +51,7 @@ class Entry(NamedTuple):
 def save(disk: Disk, entry: Entry, evidence_s: float | None = None) -> None:
     data = _ENTRY.pack(*entry)
     slots = [(SLOT, data + zlib.crc32(data).to_bytes(4, "little"))]
-    with contextlib.suppress(DiskError):  # the ledger reports a failing disk
+    with contextlib.suppress(DiskError):  # the stake reports a failing disk
         disk.commit(Changes(evidence_s=evidence_s, slots=slots))
 
 
@@ -87,13 +92,19 @@ def _last_wake_s(disk: Disk, last: Entry) -> float:
     return -math.inf
 
 
-def holes_on(disk: Disk) -> list[Hole]:
-    return [Hole(*each) for each in HOLES.load(disk)]
+def unknown_hole(now_s: float) -> Hole:
+    """For a stake that cannot read its doubts. Any of its links may be forgotten, until the far end says otherwise."""
+    return Hole(_FIRST_S, max(now_s, _FIRST_S), _FIRST_S)
+
+
+def holes_on(disk: Disk, now_s: float) -> list[Hole]:
+    rows = HOLES.read(disk)
+    return [unknown_hole(now_s)] if rows is None else [Hole(*each) for each in rows]
 
 
 def note_hole(disk: Disk, from_s: float, now_s: float) -> None:
     """Any that ends later was dated by a wrong clock, and now ends here."""
-    stored = holes_on(disk)
+    stored = holes_on(disk, now_s)
     holes = [Hole(*(min(t_s, now_s) for t_s in each)) for each in stored]
     holes += [Hole(from_s, now_s, now_s)] * (now_s - from_s > BRIEF_HOLE_S)
     if holes != stored:
@@ -122,7 +133,7 @@ def at_boot(disk: Disk, clock_s: float, model: Model, tolerance_s: float, budget
     possible_s = [offset_s for offset_s in offsets_s if clock_s + offset_s >= earliest_s]
     offset_s = min(possible_s, default=max(floor_s, 0.0) + lease_s - clock_s)
     now_s = clock_s + offset_s
-    if not is_first:  # before the new entry covers it up
+    if not is_first or evidence_s is not None:  # before the new entry covers it up
         note_hole(disk, earliest_s, now_s)
     entry = last._replace(time_s=now_s, offset_s=offset_s, first_s=min(last.first_s, now_s))
     return entry, not possible_s

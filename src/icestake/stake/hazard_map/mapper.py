@@ -52,17 +52,18 @@ class Mapper:
         is_on: bool = True,
         unheard: Callable[[], dict[int, float]] = dict,
         was_moved: bool = False,
-        wiped_s: float | None = None,
+        now_s: float = 0.0,
+        is_blank: bool = False,
         is_new: bool = False,
         range_lists: Callable[[], bytes] = bytes,
     ) -> None:
         self._neighbours, self._budget, self._model, self._survey = neighbours, budget, model, survey
         self._is_on, self._is_new, self._standing = is_on, is_new, alarms.standing
-        self._amnesia = Amnesia(neighbours, disk, wiped_s, is_new)
         self.vicinity = around = Vicinity(neighbours, model, unheard, Bearings(disk, Grid(model).cell_m, was_moved))
         self._own, self._sender = Standpoint(around, model), frames.Sender(budget, model, survey)
         suspicions = Suspicions(partial(add, SUSPICION_ROUNDS * model.round_s))
         self._cracks = CrackWatch(neighbours, suspicions, alarms, disk, model)
+        self._amnesia = Amnesia(neighbours, disk, now_s, is_blank, is_new, self._cracks.has_lost_gaps)
         self._witness, self.spot_checks = Witness(around, disk, model.round_s), SpotChecks(neighbours, around, model)
         necks = Necks(neighbours, range_lists) if model.sheet.power else None
         self._marks = Marks(self._own, around, self._cracks, self._amnesia, self._witness, necks, alarms, model)
@@ -80,6 +81,10 @@ class Mapper:
     def is_on_duty(self) -> bool:
         return bool(self.sweeper.duties)
 
+    @property
+    def has_unknown_past(self) -> bool:
+        return self._amnesia.has_unknown_past
+
     def wipes_s(self, now_s: float) -> tuple[float, ...]:
         return self._amnesia.wipes_s(now_s)
 
@@ -96,7 +101,7 @@ class Mapper:
         self._amnesia.take(readings)
 
     def take_undated(self, results: Sequence[Reading], now_s: float) -> None:
-        """The same for results by a time that is not proven."""
+        """The same for results that are in no log, since the time is not proven or the disk fails."""
         self._cracks.take_undated(results, now_s)
 
     def note_watch(self, now_s: float, has_result: bool, is_in_doubt: bool) -> None:

@@ -120,6 +120,9 @@ class Disk(Protocol):
     def slot(self, name: str) -> bytes:
         """The newest of `Changes.slots` committed under this name; empty if there is none."""
 
+    def is_spoilt(self, name: str) -> bool:
+        """Whether that slot is empty only because damage has taken it."""
+
     def jot(self, note: bytes) -> None:
         """Replaces a few bytes that cost no sync, and that a power cut may take. It never raises."""
 

@@ -372,6 +372,11 @@ class Ledger:
         """Whether it has turned nearby stakes' spares away, or dropped some, since the last collection."""
         return self._exchange is not None and self._exchange.spares.is_short
 
+    @property
+    def is_failing(self) -> bool:
+        """Whether its disk keeps it from taking readings."""
+        return self._failing and (self._exchange is None or self._exchange.is_stuck)
+
     def is_unanswered(self, reading: Reading) -> bool:
         link = self._links.get(peer_of(reading, self._own))
         return link is not None and reading in link.offers.owed

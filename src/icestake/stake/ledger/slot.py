@@ -1,6 +1,6 @@
 """Small states that outlast a restart. Each is declared once, as a name and the layout of its rows.
 
-Only the ledger reports a failing disk. To every other part, a slot that cannot be read is empty.
+A slot that holds a doubt must be `read`, since an empty one would say that there is none.
 """
 
 import struct
@@ -16,11 +16,17 @@ class Slot(NamedTuple):
     name: str
     layout: str  # for `struct`. Disks of every release have it, so it never changes
 
-    def load(self, disk: Disk) -> list[Row]:
+    def read(self, disk: Disk) -> list[Row] | None:
+        """None if what it held is unknown."""
         try:
-            return list(struct.iter_unpack(self.layout, disk.slot(self.name)))
+            state = disk.slot(self.name)
+            return None if not state and disk.is_spoilt(self.name) else list(struct.iter_unpack(self.layout, state))
         except (DiskError, struct.error):
-            return []
+            return None
+
+    def load(self, disk: Disk) -> list[Row]:
+        """Empty if it cannot be read."""
+        return self.read(disk) or []
 
     def holding(self, rows: Iterable[Row]) -> tuple[str, bytes]:
         return self.name, b"".join(struct.pack(self.layout, *row) for row in rows)

@@ -494,12 +494,18 @@ class Ranger:
         asked = self._asked + self._vain_repeats + grown * (GROWN_TRIES - 1)
         return [] if self._replayed else asked, read
 
-    def _has_grown_unread(self, peer: Peer, range_m: float) -> bool:
-        """A full log has no room for the reading that would show a gap. Such a link is as good as cut.
+    def unstored(self, now_s: float) -> list[Reading]:
+        """This wake's results, if the disk takes no reading."""
+        results = self.results if self._ledger.is_failing else []
+        return [Reading(self._neighbours.address, peer.address, float(round(now_s)), each) for peer, each in results]
 
-        It stays so until it is back within half the limit, or one near the limit would raise alarm after alarm.
+    def _has_grown_unread(self, peer: Peer, range_m: float) -> bool:
+        """Neither a full log nor a failing disk takes the reading that would show a gap.
+
+        Such a link is as good as cut. It stays so until it is back within half the limit, or one near the limit would
+        raise alarm after alarm.
         """
-        if not (peer.is_full and peer.link):
+        if not (peer.link and (peer.is_full or self._ledger.is_failing)):
             return False
         allowed_m = MOST_TOLERANCE_M + GROWN_SIGMAS * math.sqrt(self._noise_m2)
         interval = self._intervals[peer]

@@ -97,6 +97,8 @@ class LinkWatch:
             mapper.take_undated(self._vigil.take(now_s, ranges_m), now_s)
             ranges_m = ()
         has_readings = ranger.take(now_s, ranges_m, seat)
+        if unstored := ranger.unstored(now_s):
+            mapper.take_undated(unstored, now_s)
         was_in_doubt = locator.displacement.is_in_doubt
         locator.displacement.take(now_s, ranger.results)
         asked, read = ranger.exchanges

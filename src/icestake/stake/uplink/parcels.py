@@ -12,7 +12,7 @@ from icestake.stake.ports import ADDRESS_BYTES, Reading
 
 READINGS, AUDIT, STANDING, SWEPT, RECORD = 2, 8, 9, 10, 11  # a parcel's first byte. The other kinds are only in files
 READ, WIPED = "reading", "wiped"  # the kinds of item that are no alarms
-ALARM_KINDS = "gps", "ranging", "moved", "clock", "lost", "cut", "opening", "speed", "spares", "unproven"
+ALARM_KINDS = "gps", "ranging", "moved", "clock", "lost", "cut", "opening", "speed", "spares", "unproven", "disk"
 ITEM_KINDS = *ALARM_KINDS[:7], READ, *ALARM_KINDS[7:10], WIPED, *ALARM_KINDS[10:]
 CODE_BYTES, NAME_BYTES = 8, 4  # the first of a code's bytes are the same in both kinds of receipt
 HEAD_BYTES = 1 + ADDRESS_BYTES

@@ -26,7 +26,7 @@ from icestake.stake.uplink.voucher import Voucher
 from icestake.stake.uplink.words import Label, Swept
 
 UPLINK_S, UPLINK_ROUNDS = 3600.0, 60  # a gateway that has had no receipt for the longer gives way to others
-HARMLESS = {"lost", "spares"}  # they bar none of the ground of the stake that raises them. A lost one sets no bit
+HARMLESS = {"lost", "spares", "disk"}  # they bar no ground of the stake that raises them. A lost one sets no bit
 AHEAD_S = 3600.0  # the office takes nothing that is dated further ahead
 GAP_ROUNDS = 3, 12, 30  # after news of a gap, the readings that measure it are sent at these times
 

@@ -201,6 +201,7 @@ class EmulatorProcess:
     def report(self) -> None:
         pids = [member.pid for member in self._members.values() if member.pid]
         usage = Usage(self.ended_cpu_s + sum(map(system.cpu_s, pids)), pids)
+        self.counts["failing_disks"] = self.alarms.count("disk")
         self.counts["simulated_losses"] = self.world.frames_lost
         self._supervisor.send("reported", dict(self.counts), usage)
 

@@ -12,7 +12,7 @@ import math
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
-from icestake.stake.clock.logbook import HOLES, Hole, holes_on
+from icestake.stake.clock.logbook import HOLES, Hole, holes_on, unknown_hole
 from icestake.stake.integrity.gaps import records
 from icestake.stake.integrity.gaps.tears import FEWEST_TORN
 from icestake.stake.ledger.disk import Disk, DiskError, peer_of
@@ -48,24 +48,33 @@ def is_outward(link: complex, older: Iterable[complex]) -> bool:
 
 
 class Amnesia:
-    def __init__(self, neighbours: Neighbours, disk: Disk, blank_s: float | None, is_new: bool = False) -> None:
-        """`blank_s` is the time if the stake has begun without readings, and an earlier life could have had some."""
+    def __init__(
+        self,
+        neighbours: Neighbours,
+        disk: Disk,
+        now_s: float,
+        is_blank: bool,
+        is_new: bool = False,
+        has_lost_gaps: bool = False,
+    ) -> None:
+        """It `is_blank` if it has begun without readings, and an earlier life could have had some."""
         self._neighbours, self._disk = neighbours, disk
-        holes, whole = holes_on(disk), _WHOLE.load(disk)
-        if is_new and blank_s is not None:  # its disk may have been started before, in a workshop
-            holes = [each for each in holes if each.from_s == _NEVER]
-        elif blank_s is not None and whole != [(_NEVER,)]:
-            holes = [
-                Hole(_NEVER, blank_s, min([blank_s, *(each.heard_s for each in holes if each.heard_s < each.to_s)]))
-            ]
-        self._whole_s = max([*(each for (each,) in whole), *(each.to_s for each in holes)], default=_NEVER)
+        holes, whole = holes_on(disk, now_s), _WHOLE.read(disk)
+        if (has_lost_gaps or whole is None) and not any(each.is_unknown for each in holes):
+            holes.append(unknown_hole(now_s))
+        if is_new and is_blank:
+            holes = []
+        elif is_blank and whole != [(_NEVER,)]:
+            heard_s = (each.heard_s for each in holes if each.heard_s < each.to_s and not each.is_unknown)
+            holes = [Hole(_NEVER, now_s, min([now_s, *heard_s])), *(each for each in holes if each.is_unknown)]
+        self._whole_s = max([*(each for (each,) in whole or ()), *(each.to_s for each in holes)], default=_NEVER)
         self._peers_s: dict[int, float] = dict(_PEERS.load(disk))  # the same, by address
         self._first_s: dict[int, float] = {}  # of each link's readings, likewise
         self._outward = {each for (each,) in _OUTWARD.load(disk)}  # the new links that lead where no older one does
         self._judged: set[int] = set()  # those whose bearings this life has seen
         self._doubts: list[_Doubt] = []
         self._look_s, self._ask_s, self._asking_s, self._answers = _NEVER, _NEVER, ASKING_S, 0
-        self.reminded_until_s = max(self._whole_s, _NEVER if blank_s is None else blank_s) + NEW_DISK_S  # of its gaps
+        self.reminded_until_s = max(self._whole_s, now_s if is_blank else _NEVER) + NEW_DISK_S  # of its gaps
         if holes or is_new:
             self._keep(holes)
 
@@ -130,6 +139,10 @@ class Amnesia:
         ]
         self._answers -= bool(self._answers and most > 0)
         return b"".join(told[:most])
+
+    @property
+    def has_unknown_past(self) -> bool:
+        return any(each.hole.is_unknown for each in self._doubts)
 
     @property
     def is_blind(self) -> bool:

@@ -4,9 +4,7 @@ A crack that stops widening is still there. So the alarms are kept on the disk, 
 which may have lost its own. A new life also goes through the logs again, for the links' slow trends.
 """
 
-import contextlib
 import math
-import struct
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import groupby
 from statistics import median_low
@@ -29,7 +27,8 @@ from icestake.stake.integrity.gaps.opening import (
 )
 from icestake.stake.integrity.gaps.records import TAG, gap, gaps_in, reminders_in, suspicion, suspicions_in, tag_in
 from icestake.stake.integrity.gaps.suspicions import Suspicions
-from icestake.stake.ledger.disk import Changes, Disk, DiskError, peer_of
+from icestake.stake.ledger.disk import Disk, DiskError, peer_of
+from icestake.stake.ledger.slot import Slot, store
 from icestake.stake.model import Model
 from icestake.stake.ports import DAY_S, Reading
 from icestake.stake.radio.link import noise_m
@@ -50,8 +49,7 @@ WARNED_ROUNDS = 80  # after a neighbour has told of an open link; it does so aga
 SHARP_ALONE, SHARP_WARNED, SHARP_SUSPECTED = 4.0, 2.0, -1.0  # in variances: by which a slow crack must beat a band
 DENIALS = 3  # tellings that a gap is none, each time that the far end is heard to believe in it
 STRANGERS = 3  # with so many peers, and none that it knew when it raised them, a stake has been carried elsewhere
-_SLOT, _COMPANY_SLOT, _UNDATED_SLOT = "opening", "opening company", "undated ranges"
-_GAP, _ADDRESS = struct.Struct("<Qd"), struct.Struct("<Q")
+_OPEN, _COMPANY, _UNDATED = Slot("opening", "<Qd"), Slot("opening company", "<Q"), Slot("undated ranges", "<Qd")
 
 
 class CrackWatch:
@@ -64,15 +62,13 @@ class CrackWatch:
         self._disk, self._model = disk, model
         self._histories: dict[int, History] = {}  # this and the next are by address
         # The standing alarms: each link's range before it opened. It is negative if the crack's slip shrinks the link.
-        self._closed_m: dict[int, float] = {}
-        self._company: set[int] = set()
+        gaps, company, undated = _OPEN.read(disk), _COMPANY.read(disk), _UNDATED.read(disk)
+        self.has_lost_gaps = gaps is None or undated is None
+        self._closed_m: dict[int, float] = dict(gaps or ())
+        self._company: set[int] = set(self._closed_m) if company is None else {each for (each,) in company}
         # The first ranges of links that no log has, until readings have been compared with them; and when that is.
-        self._undated_m: dict[int, float] = {}
+        self._undated_m: dict[int, float] = dict(undated or ())
         self._compared_s = math.inf
-        with contextlib.suppress(DiskError, struct.error):
-            self._closed_m = dict(_GAP.iter_unpack(disk.slot(_SLOT)))
-            self._company = {each for (each,) in _ADDRESS.iter_unpack(disk.slot(_COMPANY_SLOT))}
-            self._undated_m = dict(_GAP.iter_unpack(disk.slot(_UNDATED_SLOT)))
         for address in self._closed_m:
             alarms.set(address, "opening", True)
         self._saved = dict(self._closed_m)
@@ -104,8 +100,7 @@ class CrackWatch:
 
     def _keep_undated(self, ranges_m: dict[int, float]) -> None:
         self._undated_m, self._compared_s = ranges_m, math.inf
-        with contextlib.suppress(DiskError):  # the ledger reports a failing disk
-            self._disk.commit(Changes(slots=[(_UNDATED_SLOT, b"".join(_GAP.pack(*each) for each in ranges_m.items()))]))
+        _UNDATED.store(self._disk, ranges_m.items())
 
     def _take(self, readings: Iterable[Reading], now_s: float) -> None:
         for reading in sorted(readings, key=lambda each: each.t_s):
@@ -401,8 +396,5 @@ class CrackWatch:
             self._company = (
                 set(self._neighbours.peers).union(self._closed_m, self._company) if self._closed_m else set()
             )
-            gaps = b"".join(_GAP.pack(*each) for each in self._closed_m.items())
-            company = b"".join(map(_ADDRESS.pack, sorted(self._company)))
-            with contextlib.suppress(DiskError):  # the ledger reports a failing disk
-                self._disk.commit(Changes(slots=[(_SLOT, gaps), (_COMPANY_SLOT, company)]))
-                self._saved = dict(self._closed_m)
+            store(self._disk, _OPEN.holding(self._closed_m.items()), _COMPANY.holding(zip(sorted(self._company))))
+            self._saved = dict(self._closed_m)
