@@ -17,6 +17,7 @@ from icestake.record.machines import COUNTS, FOLDER
 
 VERSION = 1
 _MEMORY_SAMPLE = 8  # stakes, for each of the engine's processes
+_MEMORY_PAUSE = 0.25  # of the time run so far, between measurements: each walks the page tables of a dozen processes
 
 
 class Usage(NamedTuple):
@@ -41,7 +42,7 @@ class Health:
         )
         self._peak_bytes = self._peak_stake_bytes = 0
         self._started_s = time.monotonic()
-        self._cpu_before_s = 0.0
+        self._cpu_before_s, self._measured_s = 0.0, -math.inf
         self.pids: Sequence[int] = ()  # of the supervisor and the emulators
         self.zygote = self.peers = 0
         self.is_short_of_keepers = False
@@ -56,6 +57,10 @@ class Health:
         """Times count from the first step, which is due after `wait_s`."""
         self._started_s = time.monotonic() + wait_s
         self._cpu_before_s = sum(map(system.cpu_s, self.pids))
+
+    def measure_next(self) -> None:
+        """The next `write` measures the memory, whether or not that is due."""
+        self._measured_s = -math.inf
 
     def write(self, first_s: float, last_s: float, worst_lag_s: float, skips_s: Sequence[list[float]] = ()) -> None:
         """The file is written in the background, since measuring memory takes tens of milliseconds."""
@@ -100,12 +105,17 @@ class Health:
         self._background.finish()
 
     def _write(self, report: dict[str, Any], stakes: list[int]) -> None:
+        if (now_s := time.monotonic()) - self._measured_s >= _MEMORY_PAUSE * (now_s - self._started_s):
+            self._measured_s = now_s
+            self._measure(stakes)
+        report |= {"peak_memory_bytes": self._peak_bytes, "peak_bytes_per_stake_process": self._peak_stake_bytes}
+        with_room.from_memory(partial(write_whole, self._path, json.dumps(report, indent=2).encode() + b"\n"))
+        self.saved_s = report["last_s"]
+
+    def _measure(self, stakes: list[int]) -> None:
         sample = stakes[:: len(stakes) // (_MEMORY_SAMPLE * len(self.pids)) + 1]
         sizes = list(filter(None, map(system.memory_bytes, sample)))
         stake_bytes = sum(sizes) // max(len(sizes), 1)
         engine_bytes = sum(map(system.memory_bytes, [*self.pids, self.zygote]))
         self._peak_bytes = max(self._peak_bytes, stake_bytes * len(stakes) + engine_bytes)
         self._peak_stake_bytes = max(self._peak_stake_bytes, stake_bytes)
-        report |= {"peak_memory_bytes": self._peak_bytes, "peak_bytes_per_stake_process": self._peak_stake_bytes}
-        with_room.from_memory(partial(write_whole, self._path, json.dumps(report, indent=2).encode() + b"\n"))
-        self.saved_s = report["last_s"]

@@ -1,4 +1,8 @@
-"""A host's first process: starts the others, keeps the pace, and passes messages on. It waits for no other host."""
+"""A host's first process: starts the others, keeps the pace, and passes messages on. It waits for no other host.
+
+Most of its turns only pass on a frame, a question or gossip. Its chores run when something has stirred them, and a few
+times a second for their timers.
+"""
 
 import gc
 import logging
@@ -42,6 +46,7 @@ from icestake.world.schedule import SLOTS, step_start_s
 log = logging.getLogger(__name__)
 
 _POLL_S = 0.05
+_CHORES_EVERY_S = (0.02, 0.25)  # twice a beat, within these
 _CROWD = 200  # more stakes than this would keep the emulators, and so the clients, waiting for a core
 _MOST_HELD = 1000  # lots of frames; older ones would come too late anyway
 _REPORT_EVERY_S = 5.0
@@ -73,9 +78,11 @@ class _Emulator:
 
     def drew(self, accounts: Accounts) -> None:
         self._boss.acks.spent.draw(accounts)
+        self._boss.stir()
 
     def used(self, t_s: float, rows: list[int]) -> None:
         self._boss.acks.spent.use(t_s, rows)
+        self._boss.stir()
 
     def reported(self, counts: dict[str, int], usage: Usage) -> None:
         self._boss.health.reports[self._number] = counts, usage
@@ -91,9 +98,11 @@ class _Emulator:
     ) -> None:
         self._boss.sort_acks()
         self._boss.desk.submitted(ticket, t_s, Reading._make(reading) if reading else None, is_answered, refusal)
+        self._boss.stir()
 
     def guard(self, t_s: float, readings: list[Row]) -> None:
         self._boss.acks.guard(t_s, list(map(Reading._make, readings)))
+        self._boss.stir()
 
     def collected(self, counts: dict[str, int]) -> None:
         self._boss.desk.dispatch.collected(counts)
@@ -120,7 +129,8 @@ class Supervisor:
         self._addresses = share.scenario.addresses.tolist()
         self._first_step = self._skipped_rounds = 0
         self._is_warm = self._is_caught_up = False
-        self._upgraded_s = -math.inf
+        self._upgraded_s = self._chores_s = -math.inf
+        self._rest_s = _CHORES_EVERY_S[1]
         self._streams: Streams | None = None
 
     def run(self, connect: Callable[[Loop, Health], Network | None]) -> None:
@@ -130,6 +140,8 @@ class Supervisor:
             if network := connect(self.loop, self.health):
                 stack.enter_context(closing(network))
                 self.health.life = network.life
+                self._rest_s = min(max(network.beat_s / 2, _CHORES_EVERY_S[0]), _CHORES_EVERY_S[1])
+                network.on_news = self.stir
                 self._await_place(network)
             self._network = network
             self._start_processes(stack)
@@ -153,8 +165,14 @@ class Supervisor:
                     self.health.finish()
 
     def sort_acks(self) -> None:
-        unsorted, self.unsorted_acks = self.unsorted_acks, []
-        self.acks.add([Ack(t_s, self._addresses[row], Reading._make(reading)) for t_s, row, reading in unsorted])
+        if unsorted := self.unsorted_acks:
+            self.unsorted_acks = []
+            self.acks.add([Ack(t_s, self._addresses[row], Reading._make(reading)) for t_s, row, reading in unsorted])
+            self.stir()
+
+    def stir(self) -> None:
+        """The chores have something to do at the next turn."""
+        self._chores_s = -math.inf
 
     def _await_place(self, network: Network) -> None:
         """No stake starts until the roster gives this machine its host's place."""
@@ -177,7 +195,7 @@ class Supervisor:
         stack.callback(self._end_processes)
         if len(share.rows) > _CROWD:
             system.give_way(self._zygote.pid)
-        _ = share.owners, share.row_of, share.ids  # worked out once, before the forks
+        _ = share.owners, share.row_of, share.ids, share.scenario.stakes.index  # worked out once, before the forks
         gc.freeze()
         stack.callback(gc.unfreeze)
         for number, (nursery, theirs) in enumerate(pairs):
@@ -269,7 +287,7 @@ class Supervisor:
                     self._serve(_POLL_S)
                     continue
                 if not (due := pace.take(unix_s)):
-                    self._serve(pace.wait_s(time.time()))
+                    self._serve_for(min(pace.wait_s(time.time()), self._rest_s))
                     continue
                 if self._skipped_rounds != self.health.counts["skipped_rounds"]:  # no gap may outlast word of its cause
                     self._skipped_rounds = self.health.counts["skipped_rounds"]
@@ -300,6 +318,7 @@ class Supervisor:
                 self.desk.round_wall_s, self.desk.is_late = pace.round_wall_s, pace.is_late(time.time())
 
     def _finish(self) -> None:
+        self.health.measure_next()
         self._write_health()
         self.desk.closed_because, self.desk.is_over = "the run is ending", True
         while self._network and not self._share.has_opened():
@@ -321,11 +340,33 @@ class Supervisor:
 
     def _serve_until_idle(self) -> None:
         while any(emulator.is_busy for emulator in self._emulators):
-            self._serve(_POLL_S)
+            self._serve(self._rest_s)
+
+    def _serve_for(self, span_s: float) -> None:
+        until_s = time.monotonic() + span_s
+        self._serve(span_s)
+        while (left_s := until_s - time.monotonic()) > 0:
+            self._serve(left_s)
 
     def _serve(self, timeout_s: float) -> None:
-        """Does the chores, then takes what has arrived. In that order, they overlap with the emulators' next step."""
+        """Does what is due, then takes what has arrived. In that order, it overlaps with the emulators' next step."""
         self._check_signals()
+        if time.monotonic() >= self._chores_s:
+            self._do_chores()
+        timeout_s = min(timeout_s, self.desk.keep_in_touch(), self._chores_s - time.monotonic())
+        with self.desk.sharing_syncs(may_delay=True):
+            self.loop.poll(timeout_s)
+        self.sort_acks()
+        if self.unposted:
+            self._held.append((self.acks.secure(), self.unposted))
+            self.unposted = []
+        while self._held and self._held[0][0] <= self.acks.secured:  # an asker that hears an answer never offers again
+            for owner, message in self._held.popleft()[1]:
+                self.exchange.post(owner, message)
+        self._pace.observe(time.time())
+
+    def _do_chores(self) -> None:
+        self._chores_s = time.monotonic() + self._rest_s
         self.acks.beat(self.health.saved_s)
         self.acks.work()
         if self._upgraded_s != self.acks.spent.upgraded_s:
@@ -337,17 +378,8 @@ class Supervisor:
         if self._network and self._streams:
             self._streams.work()
             self._network.beat()
-            timeout_s = min(timeout_s, self._network.beat_s)
-        with self.desk.sharing_syncs(may_delay=True):
-            self.loop.poll(0.0 if self.acks.is_busy else min(timeout_s, _POLL_S))
-        self.sort_acks()
-        if self.unposted:
-            self._held.append((self.acks.secure(), self.unposted))
-            self.unposted = []
-        while self._held and self._held[0][0] <= self.acks.secured:  # an asker that hears an answer never offers again
-            for owner, message in self._held.popleft()[1]:
-                self.exchange.post(owner, message)
-        self._pace.observe(time.time())
+        if self.acks.is_busy:
+            self.stir()
 
     def _send(self, emulator: int, *message: object) -> None:
         self._emulators[emulator].channel.send(*message)

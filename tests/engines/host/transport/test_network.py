@@ -77,13 +77,13 @@ def test_recorded_packets_are_not_taken_again_whoever_has_restarted(wires, resta
     wires.stop(1)
     wires.deliver(2, 0, b"all before this has been read")
     recorded = [datagram for sender, receiver, datagram in wires.sent if (sender, receiver) == (1, 0)]
-    heard_s, wires.taken = wires.networks[0]._peer(1).heard_s, []
+    heard_s, wires.taken = wires.networks[0]._peers[1].heard_s, []
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as end:
         end.bind(wires.hosts[1][:2])
         for datagram in recorded:
             end.sendto(datagram, wires.hosts[0][:2])
     wires.deliver(2, 0, b"and so has that")
-    assert {sender for _, sender, _ in wires.taken} == {2} and wires.networks[0]._peer(1).heard_s == heard_s
+    assert {sender for _, sender, _ in wires.taken} == {2} and wires.networks[0]._peers[1].heard_s == heard_s
 
 
 @given(st.lists(st.integers(0, 3000)), st.sampled_from([0, 2**32 - 1000]))
@@ -127,7 +127,7 @@ def test_gossip_to_a_new_name_waits_for_one_look_up_at_each_end_and_then_needs_n
     for network, other in ((sender, 1), (receiver, 0)):
         assert network._unnamed
         answers.release()
-        eventually(lambda: network._peer(other).ips)  # noqa: B023
+        eventually(lambda: network._peers[other].ips)  # noqa: B023
         network.beat()
         wires.loop.poll(1)
     eventually(lambda: wires.loop.poll(0.02) or wires.taken)

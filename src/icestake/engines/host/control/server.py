@@ -214,10 +214,13 @@ class ControlServer:
             self._takeovers.work()
         if self._majority and self._overview:
             self._tell_state()
-            self._majority.work()
             self._overview.work(self._is_under_way())
         for ticket in [ticket for ticket, reading in self._unmirrored.items() if self._acks.is_released(reading)]:
             self._settle(ticket, {"done": {}})
+
+    def keep_in_touch(self) -> float:
+        """Gossips, if that is due. Returns how long it is until that, or a vote that was held back, is due again."""
+        return min(self._majority.work() if self._majority else math.inf, self._keys.wait_s)
 
     def _is_in_touch(self, since_s: float) -> bool:
         """Whether it may grant keys and acknowledge readings."""

@@ -124,6 +124,11 @@ class Keys:
         """Whether it has long since heard every host, and only `accept_loss` can let it vote on all its keys."""
         return self._clock() - self._blocked_s >= _BLOCKED_S
 
+    @property
+    def wait_s(self) -> float:
+        """Until votes that were held back are due."""
+        return self._sync_due_s - self._clock() if self._requests or self._granted else math.inf
+
     def accept_loss(self) -> None:
         """The operator's word that a key which no living host knows is free again. It covers no later loss."""
         self._accepts_until_s = self._clock() + _ACCEPTING_S

@@ -28,6 +28,7 @@ _CASTING_VOTE = 1e-9  # far above rounding errors, and below any host's vote
 _HALF = (1 + _CASTING_VOTE) / 2
 _AGE_UNIT_S = 0.1
 _OLDEST, _NEVER = 254, 255  # in those units
+_AGES_S = np.append(np.arange(_NEVER) * _AGE_UNIT_S, np.inf)
 _QUESTION = struct.Struct("<qd?")  # the asker's life and clock, and whether it is a newcomer. An answer repeats it
 
 
@@ -127,9 +128,12 @@ class Majority:
         self._follow_roster()
         return self._network.clock() - self._begun_s >= self.lease_s
 
-    def work(self) -> None:
+    def work(self) -> float:
+        """Returns how long it is until it next has any."""
         self._follow_roster()
-        if (now_s := self._network.clock()) >= self._due_s and self._others:
+        if not self._others:
+            return math.inf
+        if (now_s := self._network.clock()) >= self._due_s:
             self._due_s = now_s + _GOSSIP_EVERY_S
             if self._opened_s == math.inf and self._has_opened():
                 self._opened_s = now_s
@@ -140,6 +144,7 @@ class Majority:
                 self._seen_s[self._others]
             ).all():
                 roster.note_agreed(self._members)
+        return self._due_s - now_s
 
     def _follow_roster(self) -> None:
         if self._members is not self._network.members:
@@ -164,9 +169,11 @@ class Majority:
             self.on_newcomer(host)
         now_s = self._seen_s[self._network.index] = self._network.clock()
         self.states[self._network.index], self._answers = self.state, self._answers + 1
-        units = np.minimum(np.floor((now_s - self._seen_s) / _AGE_UNIT_S) + 1, _OLDEST)  # so each hop ages the word
-        ages = np.where(np.isfinite(self._seen_s), units, _NEVER).astype(np.uint8).tobytes()
-        for body in cut(question + zlib.compress(self.states.astype("<u4").tobytes() + ages, 1), self._answers):
+        ages = np.minimum((now_s - self._seen_s) / _AGE_UNIT_S + 1, _OLDEST).astype(np.uint8)  # each hop ages the word
+        ages[self._seen_s == -np.inf] = _NEVER
+        packer = zlib.compressobj(1, wbits=9, memLevel=4, strategy=zlib.Z_RLE)  # the usual one clears 256 KiB first
+        table = packer.compress(self.states.astype("<u4").tobytes() + ages.tobytes()) + packer.flush()
+        for body in cut(question + table, self._answers):
             self._network.send(host, Kind.RUMOURS, body)
 
     def _answered(self, host: int, body: bytes) -> None:
@@ -178,15 +185,16 @@ class Majority:
         table, count = zlib.decompress(answer[_QUESTION.size :]), len(self.states)
         states, ages = np.frombuffer(table, "<u4", count), np.frombuffer(table, np.uint8, count, 4 * count)
         if life == self._network.life:
-            seen_s = np.where(ages == _NEVER, -np.inf, asked_s - ages * _AGE_UNIT_S)
-            is_news = seen_s > self._seen_s
-            self.returns += bool(((self.states ^ states)[is_news] & State.STARTING).any())
-            np.copyto(self.states, states, where=is_news)
+            seen_s = asked_s - _AGES_S.take(ages)
+            if states.tobytes() != self.states.tobytes():
+                is_news = seen_s > self._seen_s
+                self.returns += bool(((self.states ^ states)[is_news] & State.STARTING.value).any())
+                np.copyto(self.states, states, where=is_news)
             np.maximum(self._seen_s, seen_s, out=self._seen_s)
             seen_s[ages == _OLDEST] = -np.inf  # it may be any older
             self.returns += bool((seen_s > self._word_of_s + self.lease_s / 2).any())
             np.maximum(self._word_of_s, seen_s, out=self._word_of_s)
             np.maximum(self.last_s, seen_s, out=self.last_s)
-            are_sure = states & State.UNSURE == 0
+            are_sure = states & State.UNSURE.value == 0
             np.maximum(self._sure_s, seen_s, out=self._sure_s, where=are_sure)
-            np.maximum(self._kept_s, seen_s, out=self._kept_s, where=are_sure | (states & State.REBOOTED != 0))
+            np.maximum(self._kept_s, seen_s, out=self._kept_s, where=are_sure | (states & State.REBOOTED.value != 0))

@@ -37,7 +37,7 @@ _NAME_WAIT_S, _MOST_WAITING = 0.25, 2048  # packets wait for a look-up; any long
 _RESOLVERS = 4  # lasting threads, since starting one waits until it gets a core
 _IP_UDP_BYTES = 28
 # These may come from any host, and earn no beats.
-_FOR_CLIENTS = (
+_FOR_CLIENTS = {
     Kind.REQUEST,
     Kind.REPLY,
     Kind.CLAIM,
@@ -55,12 +55,14 @@ _FOR_CLIENTS = (
     Kind.RUMOURS,
     Kind.SETTLING,
     Kind.UNBLOCK,
-)
+}
 # These mean nothing to a host with another roster, since other machines then speak for the keys.
 _GOSSIP = Kind.GOSSIP, Kind.RUMOURS
 _WITHIN_A_ROSTER = *_GOSSIP, Kind.CLAIM, Kind.VOTE, Kind.RECALL, Kind.WINNERS, Kind.SETTLING, Kind.UNBLOCK
 _TO_ANY_HOST = *_GOSSIP, Kind.PING, Kind.PONG  # so it is no sign of a move that the receiver has not been heard
 _REQUESTS = frozenset((Kind.REQUEST, Kind.CLAIM, Kind.RECALL))  # their senders repeat them
+# Their handlers do all that these call for.
+_ROUTINE = {*_TO_ANY_HOST, *_REQUESTS, Kind.BEAT, Kind.ECHO, Kind.FRAMES, Kind.REPLY, Kind.VOTE, Kind.WINNERS}
 _MOST_REQUESTS = 2048  # that wait for their turn; the oldest give way
 _KINDS = frozenset(Kind)
 _WINDOW = 4096  # packets by which one may be overtaken
@@ -109,7 +111,7 @@ class Network:
     ) -> None:
         """`address` is this machine's, if it is not the one that the hosts file gives."""
         self.index, self.beat_s, self.roster, self.address = index, beat_s, roster, address or hosts[index]
-        self.members = Members(hosts, roster.changes)
+        self._take_members(Members(hosts, roster.changes))
         self.name = f"{packets.run_key(key, packets.VERSION).hex()[:24]}-host{index}"  # the same in each life
         self.clock, self._ips_of = platform.clock, platform.ips_of
         self.life = platform.time_ns() // 1000
@@ -125,6 +127,7 @@ class Network:
         }
         self.on_new_life: Callable[[int], None] = lambda host: None
         self.on_retirement: Callable[[], None] = lambda: None  # or any other change of `view`
+        self.on_news: Callable[[], None] = lambda: None  # after any packet that is not routine
         self.on_move: Callable[[], None] = lambda: None
         self.on_spare: Callable[[Packet, tuple[str, int]], None] = lambda packet, source: None
         self.drained_s = self.clock()  # the packet in hand came after this
@@ -132,7 +135,7 @@ class Network:
         self._amended_s, self._appealed_s = self.clock(), -math.inf
         self._random = random.Random(self.life)
         self._needed, self._reviewed_s = set[int](), -math.inf
-        self._peers: dict[int, Peer] = {}
+        self._peers = defaultdict[int, Peer](Peer)
         self._unnamed: deque[tuple[float, Peer, Callable[[], None]]] = deque(maxlen=_MOST_WAITING)  # and until when
         self._look_ups: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
         self._resolvers = 0
@@ -140,23 +143,11 @@ class Network:
         self._loop, self._socket = loop, platform.listen(self.address)
         loop.watch(self._socket.fileno(), self._read)
 
-    @property
-    def hosts(self) -> Sequence[Address]:
-        return self.members.hosts
-
-    @property
-    def retired(self) -> frozenset[int]:
-        """These hosts are sent nothing, and never count as heard."""
-        return self.members.retired
-
-    @property
-    def view(self) -> int:
-        """It changes whenever keys may have new homes."""
-        return self.members.view
-
-    @property
-    def is_fenced(self) -> bool:
-        return self.index in self.retired or self.hosts[self.index][:2] != self.address[:2]
+    def _take_members(self, members: Members) -> None:
+        self.members, self.hosts = members, members.hosts
+        self.retired = members.retired  # these hosts are sent nothing, and never count as heard
+        self.view = members.view  # it changes whenever keys may have new homes
+        self.is_fenced = self.index in self.retired or self.hosts[self.index][:2] != self.address[:2]
 
     def retire(self, hosts: Iterable[int]) -> bool:
         """As `Roster.add`. The other hosts learn of it from this one's packets."""
@@ -171,10 +162,11 @@ class Network:
         return has_grown
 
     def _follow_roster(self) -> None:
-        before, self.members = self.members, Members(self.members.listed, self.roster.changes)
+        before = self.members
+        self._take_members(Members(before.listed, self.roster.changes))
         self._amended_s = self.clock()
         for host in (host for host, address in enumerate(self.hosts) if address[:2] != before.hosts[host][:2]):
-            self._peers[host] = Peer(next_out=self._peer(host).next_out, windows=self._peer(host).windows)
+            self._peers[host] = Peer(next_out=self._peers[host].next_out, windows=self._peers[host].windows)
             self.on_new_life(host)
             self.on_move()
         if self.view != before.view:
@@ -182,7 +174,7 @@ class Network:
 
     def send(self, host: int, kind: Kind, body: bytes = b"") -> None:
         if host not in self.retired:
-            peer = self._peer(host)
+            peer = self._peers[host]
             peer.sent_s = self.clock()
             packet = self._packet(kind, body, peer.life)
             peer.last = None if kind == Kind.REQUEST else packet  # the life that it was meant for may have refused it
@@ -190,7 +182,7 @@ class Network:
 
     def seal_long(self, host: int, kind: Kind, body: bytes) -> bytes:
         """A packet for a stream."""
-        peer = self._peer(host)
+        peer = self._peers[host]
         peer.next_out += 1
         self._counts.update(packets_sent=1, bytes_sent=len(body))
         return packets.seal(self._key, host, self._packet(kind, body, peer.life)._replace(sequence=peer.next_out - 1))
@@ -206,7 +198,7 @@ class Network:
 
     def target_of(self, host: int) -> tuple[str, int] | None:
         """None until its name has been looked up."""
-        return next(((ip, self.hosts[host].port) for ip in self._peer(host).ips), None)
+        return next(((ip, self.hosts[host].port) for ip in self._peers[host].ips), None)
 
     def answer_spare(self, offer: Packet, source: tuple[str, int], kind: Kind, body: bytes) -> None:
         """With the roster too, if the spare's differs."""
@@ -223,7 +215,7 @@ class Network:
 
     def _post(self, host: int, packet: Packet, target: tuple[str, int] | None = None) -> None:
         """To the host's address, unless a target is given."""
-        peer = self._peer(host)
+        peer = self._peers[host]
         is_overdue = packet.kind not in _TO_ANY_HOST and self.clock() - peer.heard_s > _LOOK_UP_EVERY_S
         if is_overdue or not peer.ips:
             self._look_up(host, peer)
@@ -254,7 +246,7 @@ class Network:
         if now_s - self._reviewed_s >= _REVIEW_EVERY_S:
             self._review_peers(now_s)
         for host in self.watched:
-            if now_s - (peer := self._peer(host)).sent_s >= self.beat_s:
+            if now_s - (peer := self._peers[host]).sent_s >= self.beat_s:
                 self.send(host, Kind.BEAT if peer.needed_s is None or host in self._needed else Kind.ECHO)
 
     def _review_peers(self, now_s: float) -> None:
@@ -262,7 +254,7 @@ class Network:
         self._needed, self._reviewed_s = (self.neighbours | self.needed_for_copies()) - self.retired, now_s
         self.watched |= self._needed
         for host in list(self.watched):
-            if (peer := self._peer(host)).needed_s is None or host in self._needed:
+            if (peer := self._peers[host]).needed_s is None or host in self._needed:
                 peer.needed_s = now_s
             elif now_s - peer.needed_s > _UNNEEDED_S:
                 peer.needed_s = None
@@ -270,18 +262,15 @@ class Network:
 
     def silent_s(self, host: int) -> float:
         """How long ago the host was last heard."""
-        return math.inf if host in self.retired else self.clock() - self._peer(host).heard_s
+        return math.inf if host in self.retired else self.clock() - self._peers[host].heard_s
 
     def life_of(self, host: int) -> int:
-        return self._peer(host).life
+        return self._peers[host].life
 
     def close(self) -> None:
         self._socket.close()
         for _ in range(self._resolvers):
             self._look_ups.put(None)
-
-    def _peer(self, host: int) -> Peer:
-        return self._peers.get(host) or self._peers.setdefault(host, Peer())
 
     def _look_up(self, host: int, peer: Peer) -> None:
         """Finds the host's addresses in the background: a name server may be slow, and a new machine may have moved."""
@@ -334,7 +323,7 @@ class Network:
                 self._counts["packets_foreign"] += 1
                 self._note_stranger(*source)
                 continue
-            if not (peer := self._peer(packet.sender)).ips:
+            if not (peer := self._peers[packet.sender]).ips:
                 self._look_up(packet.sender, peer)
             if peer.ips or packet.kind == Kind.ROSTER or packet.roster != self.members.digest:
                 self._take(packet, source, len(datagram), may_wait=True)
@@ -358,7 +347,7 @@ class Network:
                 self._handle(packet)
 
     def _admit(self, packet: Packet) -> bool:
-        host, peer = packet.sender, self._peer(packet.sender)
+        host, peer = packet.sender, self._peers[packet.sender]
         if packet.to_life != self.life:
             if packet.kind != Kind.PONG:
                 self._post(host, self._packet(Kind.PONG, b"", packet.life))
@@ -373,10 +362,12 @@ class Network:
     def _handle(self, packet: Packet) -> None:
         if packet.kind not in _FOR_CLIENTS:
             self.watched.add(packet.sender)
-            self._peer(packet.sender).needed_s = self.clock()
+            self._peers[packet.sender].needed_s = self.clock()
         is_meant = packet.roster == self.members.digest or packet.kind not in _WITHIN_A_ROSTER
         if packet.kind == Kind.ROSTER or (is_meant and not self.is_fenced):
             self._dispatch(packet)
+        if packet.kind not in _ROUTINE:
+            self.on_news()
         if packet.roster != self.members.digest:
             self._tell_roster(packet)
         if self.is_fenced:
@@ -398,7 +389,7 @@ class Network:
 
     def _tell_roster(self, packet: Packet, target: tuple[str, int] | None = None) -> None:
         """In answer to this packet. Even an empty one is sent, since it draws the other host's."""
-        peer, now_s = self._peer(packet.sender), self.clock()
+        peer, now_s = self._peers[packet.sender], self.clock()
         if now_s - peer.told_s >= _TELL_EVERY_S:
             peer.told_s = now_s
             for body in self._roster_in_pieces():
@@ -438,11 +429,11 @@ class Network:
                 )
 
     def _is_from(self, host: int, ip: str, port: int) -> bool:
-        peer = self._peer(host)
+        peer = self._peers[host]
         if not peer.ips:
             self._look_up(host, peer)
         ips = peer.ips  # a look-up may replace them at any moment
-        if port == self.hosts[host].port and any(ip == own or ip[:4] == own[:4] == "127." for own in ips):
+        if port == self.hosts[host].port and (ip in ips or any(ip[:4] == own[:4] == "127." for own in ips)):
             return True
         self._look_up(host, peer)
         if ips:
@@ -454,7 +445,7 @@ class Network:
 
     def _note(self, packet: Packet) -> bool:
         """Counts lost packets by the gaps in the sequence. False for a straggler from the sender's earlier life."""
-        peer = self._peer(packet.sender)
+        peer = self._peers[packet.sender]
         if packet.life != peer.life:
             if packet.life < peer.life and self.silent_s(packet.sender) < _LOOK_UP_EVERY_S:
                 return False
