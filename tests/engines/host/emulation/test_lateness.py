@@ -1,4 +1,8 @@
+import math
+from collections import Counter
 from unittest.mock import MagicMock
+
+import pytest
 
 from icestake.engines.host.emulation.air import Air
 from icestake.engines.host.emulation.emulator_process import EmulatorProcess
@@ -23,3 +27,12 @@ def test_answers_do_not_go_back_while_a_stake_is_late_for_its_wake(tmp_path):
         emulator._step_s = now_s
         EmulatorProcess.answered(emulator, member, 1, Estimate(0, 0, 0, 0, 0, 0, 1, (Ellipse(0, 0, 1, 1, 0),)), {})
     assert [call.args[2] for call in emulator._supervisor.send.call_args_list] == [100, 210, 220]
+
+
+@pytest.mark.parametrize(
+    ("next_s", "next_step", "lost"), [(math.nan, 9, 0), (68.0, 9, 0), (59.0, 9, 1), (61.0, 9, 1), (59.0, 25, 3)]
+)
+def test_a_stake_that_speaks_too_late_to_be_woken_when_it_promised_has_lost_wakes(next_s, next_step, lost):
+    emulator = MagicMock(counts=Counter(), _round_s=60.0, _next_step=next_step, _acks=[])
+    EmulatorProcess.spoke(emulator, MagicMock(next_s=next_s), [], Estimate(0, 0, 0, 0, 0, 0, 1, ()), [], [])
+    assert emulator.counts["skipped_wakes"] == lost

@@ -237,6 +237,8 @@ class EmulatorProcess:
     ) -> None:
         self.heard_from(member)
         self._record.estimate(member.wake_s, member.id, Estimate._make(estimate), member.next_s)
+        if member.next_s < step_start_s(self._next_step, self._round_s):  # it spoke too late to be woken by then
+            self.counts["skipped_wakes"] += max(self._next_step // SLOTS - int(member.next_s // self._round_s), 1)
         if member.owed.is_due:
             self.world.rouse(member.row, member.wake_s)
         self._spoken.append((member.row, member.wake_s, payloads))
