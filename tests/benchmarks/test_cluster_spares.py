@@ -282,3 +282,16 @@ def test_no_spare_takes_over_if_all_hosts_would_then_be_in_one_rack():
         world.spares[-1].address = world.spares[-1].address._replace(rack="rack1")
         world.run(15)
         assert [each.address.rack for each in world.members] == ["rack0", "rack0", "rack1"]
+
+
+@pytest.mark.parametrize(("loading_s", "successor"), [(35, 0), (math.inf, 1)])
+def test_a_successor_that_is_slow_to_load_keeps_its_place_and_a_dead_one_does_not(loading_s, successor):
+    with simulation(1, 12, spares=2) as world:
+        world.has_clients = False
+        world.run(4)
+        world.members[5].kill(math.inf)
+        world.run_until(lambda: iter(() if world.members[0].network.roster.changes else ["no spare is chosen"]))
+        spares = sorted(world.spares, key=lambda each: each.address[:2] != world.members[0].network.hosts[5][:2])
+        spares[0].resumes_s = world.wire.now_s + loading_s
+        world.run(70)
+        assert world.takeovers == 1 and world.members[5] is spares[successor]

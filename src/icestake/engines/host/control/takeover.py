@@ -27,6 +27,7 @@ from icestake.errors import UserError
 
 log = logging.getLogger(__name__)
 
+LOADING_S = 45.0  # the silence that ousts a host whose last word, if any, was that it is starting
 _READY_S = 5 * OFFER_EVERY_S
 _LOOK_EVERY_S = 0.2
 _MOST_SPARES = 4096
@@ -69,7 +70,7 @@ class Takeovers:
             taken = {each[:2] for host, each in enumerate(network.hosts) if host not in network.retired}
             fresh = (each for each in self._spares.items() if now_s - each[1].heard_s < _READY_S)
             self._spares = {address: spare for address, spare in fresh if address[:2] not in taken}
-        may_choose = (now_s - majority.last_s < self._lease.span_s) & (majority.states & State.STOPPED == 0)
+        may_choose = (now_s - majority.last_s < self._lease.span_s) & (majority.states & State.STOPPED.value == 0)
         may_choose[network.index], may_choose[list(network.retired)] = self._lease.is_held(), False
         self._chooser = int(np.argmax(may_choose))
         self._is_wary = False
@@ -91,12 +92,18 @@ class Takeovers:
             return
         self._is_wary = len(self._successors(missing)) < min(len(missing), len(self._spares))
         changes = []
-        for host, spare in self._successors(self._verdict.gone(DEAD_S, self._watching_s, self._lease.word_s)).items():
+        gone = self._verdict.gone(DEAD_S, self._watching_s, self._lease.word_s)
+        for host, spare in self._successors([host for host in gone if not self._may_be_loading(host)]).items():
             del self._spares[spare]
             log.warning("host %d (%s) is silent, so the spare at %s takes over", host, network.hosts[host], spare)
             generation = network.roster.next_generation(host)
             changes.append(Change(host, generation, False, *spare[:3], network.members.listing))
         network.amend(changes)
+
+    def _may_be_loading(self, host: int) -> bool:
+        """A successor gives no word until it has opened its folders, which is slow on a busy machine."""
+        majority = self._majority
+        return bool(majority.states[host] & State.STARTING) and self._lease.word_s - majority.last_s[host] < LOADING_S
 
     def _successors(self, hosts: list[int]) -> dict[int, Address]:
         network, chosen = self._network, dict[int, Address]()
