@@ -141,7 +141,7 @@ def refuse_other_scale(name: str, seed: int | None, begun: Scenario) -> None:
     if begun.crs and begun.map_scale == 1:
         with suppress(UserError):  # then no host with an empty folder can start on it at all
             given = load_scenario(name, seed)
-    if given.essence == begun.essence and given.map_scale != begun.map_scale:
+    if given.map_scale != begun.map_scale and given.essence == begun.essence:
         raise UserError(
             f"this run began with a map scale of 1, as under release 0.6.0, but {name} gives {given.map_scale:.4f}. "
             "To go on with it, write `map_scale = 1.0` under [terrain] in every host's scenario"

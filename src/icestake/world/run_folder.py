@@ -89,7 +89,8 @@ def load_to_rejoin(name: str, seed: int | None, out: Path) -> Scenario:
     with suppress(UserError):
         copy = out / SCENARIO_FOLDER / SCENARIO_FILE  # a replacement may have been given only that
         begun = load_run_scenario(out) if (out / RUN_FILE).exists() else load_scenario(copy, as_run=True)
-        if (given := load_scenario(name, seed, as_run=True)).essence == begun.essence:
+        given = load_scenario(name, seed, as_run=True)
+        if given.digest == begun.digest or given.essence == begun.essence:  # the first is far cheaper
             return _with_ground(replace(begun, name=name), given)
     return load_scenario(name, seed)
 

@@ -110,7 +110,8 @@ def is_asleep(pid: int) -> bool:
 
 def _state(pid: int) -> bytes:
     try:
-        return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[0]
+        with open(f"/proc/{pid}/stat", "rb", buffering=0) as file:
+            return file.read(100).rpartition(b")")[2][1:2]
     except OSError:
         return b""
 
