@@ -32,7 +32,7 @@ def main() -> None:
 @click.option("--spares", default=48)
 @click.option("--seed", default=111_453)
 @click.option("--rounds", default=370)
-@click.option("--storm", default=(120, 300), help="Its first round, and the first after it.")
+@click.option("--storm", nargs=2, default=(120, 300), help="Its first round, and the first after it.")
 @click.option("--start-at", required=True, type=float)
 @click.option("--speedup", default=15.0)
 def plan(
@@ -113,7 +113,7 @@ def sum_up(root: Path, rack: int, notes: Path) -> None:
 @root_argument
 @notes_argument
 @click.option("--cut", "racks", multiple=True, type=int, help="A rack that was cut off.")
-@click.option("--cut-at", default=(0.0, 0.0), help="From when and until when, in Unix time.")
+@click.option("--cut-at", nargs=2, default=(0.0, 0.0), help="From when and until when, in Unix time.")
 def figures(root: Path, notes: Path, racks: list[int], cut_at: tuple[float, float]) -> None:
     """Once all folders are copied into one, and all notes too: print the tables, and write ROOT/faults.toml."""
     from benchmarks.thousand.figures import Figures
