@@ -165,6 +165,14 @@ def test_a_simulated_office_never_joins_a_real_one(desk, is_of_0_11_0):
     assert "holds a simulated survey" in desk.take(planted, out="trial").output
 
 
+def test_a_simulated_list_joins_no_real_office_unless_the_user_vouches_for_it(desk):
+    icestake("readings", desk.forecast.parent, "--out", listed := desk.root / "forecast.csv")
+    desk.take(desk.spool / "s0")
+    said = desk.take(listed)
+    assert said.exit_code == 1 and "is simulated" in said.output and not rows_of(desk.office, "collected")
+    assert desk.take(listed, "--of-this-survey", listed).exit_code == 0 and rows_of(desk.office, "collected")
+
+
 @pytest.mark.parametrize("slow_s", [3600, 27 * 365 * DAY_S])
 def test_every_tool_refuses_a_clock_that_is_behind_the_office(desk, slow_s):
     desk.take(desk.spool)

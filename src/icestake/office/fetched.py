@@ -2,7 +2,7 @@
 
 import json
 import re
-from collections.abc import Container, Iterable
+from collections.abc import Callable, Container, Iterable
 from contextlib import suppress
 from datetime import datetime
 from pathlib import Path
@@ -11,6 +11,7 @@ from typing import Any
 from icestake.errors import UserError
 from icestake.files import readable_bytes
 from icestake.office.belonging import Belonging
+from icestake.record.origin import SIMULATED, Origin
 from icestake.stake.ledger.disk import DERIVED_ID, reading_id, stem_of
 from icestake.stake.ports import Reading, address
 from icestake.storage.ack_log import stretches, without_notes
@@ -71,15 +72,23 @@ def read_host_log(path: Path, scenario: Scenario, belonging: Belonging, problems
 
 
 def read_crew_list(
-    path: Path, scenario: Scenario, belonging: Belonging, problems: list[str]
+    path: Path, scenario: Scenario, belonging: Belonging, problems: list[str], admit: Callable[[Origin], None]
 ) -> tuple[list[Reading], bool]:
-    """Its readings, and whether it has checksums. A measured one's id must agree with its ends, time and range."""
+    """Its readings, and whether it has checksums. A measured one's id must agree with its ends, time and range.
+
+    The user may vouch for a simulated run's, which can hold real ranges from a field log or from `submit`.
+    """
     rows, unsound, is_whole = read_list(path)
+    is_simulated = any(row.get("survey", "").endswith(SIMULATED) for row in rows)
+    for row in rows if is_simulated else ():
+        row["survey"] = row["survey"].removesuffix(SIMULATED)
     if rows and "survey" not in rows[0]:
         belonging.refuse_unmarked(path)
     ours = [row for row in rows if belonging.takes(row.get("survey", scenario.designation))]
     if rows and not ours:
         belonging.refuse_other(path, rows[0]["survey"])
+    if is_simulated and not belonging.is_vouched:
+        admit(Origin(is_simulated=True))
     if count := len(rows) - len(ours):
         problems.append(f"{path} has {count:,} rows of another survey; the others were taken")
     readings = [reading for row in ours if (reading := _reading(row, scenario.stakes.index))]

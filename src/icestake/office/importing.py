@@ -6,6 +6,7 @@ import math
 import time
 from collections.abc import Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -140,7 +141,8 @@ class _Import:
             elif kind == Kind.LIST and is_tape_table(path):
                 self._read_tapes(path)
             elif kind == Kind.LIST:
-                readings, is_checked = read_crew_list(path, self._scenario, self._belonging(path), self._problems)
+                known = self._scenario, self._belonging(path), self._problems, partial(self._join, path)
+                readings, is_checked = read_crew_list(path, *known)
                 intake.add_readings(readings, is_checked=is_checked)
                 self.files += 1
             else:
@@ -204,14 +206,17 @@ class _Import:
         ]
 
     def _admit(self, path: Path, survey: str, origin: Origin) -> None:
-        """The folder says where its rows are from before it has them."""
         self._belonging(path).refuse_other(path, survey)
+        self._join(path, origin)
+        if survey == self._scenario.designation and self._scenario.survey:
+            settle_name(self._out, survey)
+
+    def _join(self, path: Path, origin: Origin) -> None:
+        """The folder says where its rows are from before it has them."""
         self._foreseen.joined(origin, path, self._out)
         if self._origin.joined(origin, path, self._out) != self._origin:
             open_office(self._out, self._scenario, origin, path)
             self._origin = Origin.of(self._out)
-        if survey == self._scenario.designation and self._scenario.survey:
-            settle_name(self._out, survey)
 
     def _belonging(self, path: Path) -> Belonging:
         return Belonging(self._scenario.designation, self._was_unnamed, path.resolve() in self._ours)

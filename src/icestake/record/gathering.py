@@ -15,6 +15,7 @@ from icestake.record.folders import refuse_other_runs
 from icestake.record.namesakes import keys_granted_twice
 from icestake.record.offers import open_offers
 from icestake.record.office_moment import at_one_moment
+from icestake.record.origin import SIMULATED, Origin
 from icestake.record.reader import Record
 from icestake.record.tables import SCHEMAS
 from icestake.record.whole import open_record
@@ -106,9 +107,8 @@ def _gather(runs: Sequence[Path], accepts_loss: bool) -> Gathered:
     for key in keys_granted_twice([on_disks, collected, logged]):
         notes.append(f"The key {key!r} names more than one reading, as when all machines that knew it were lost.")
     counts = len(holdings.stakes), len(scenario.stakes)
-    return Gathered(
-        on_disks, collected, logged, *counts, notes, doubts, scenario.designation, frozenset(met - accepted)
-    )
+    survey = scenario.designation + SIMULATED * Origin.of(runs[0]).is_simulated
+    return Gathered(on_disks, collected, logged, *counts, notes, doubts, survey, frozenset(met - accepted))
 
 
 def _is_being_made(run: Path) -> bool:

@@ -9,6 +9,7 @@ from icestake.times import time_text
 from icestake.world.run_folder import read_run
 
 CLOCKS_DIFFER_S = 1200.0  # a gateway's may be ten minutes ahead of the office's, and that of a laptop's
+SIMULATED = "|simulated"  # ends the survey's designation in a list of its readings
 _FASTEST = 1000.0  # rehearsal. An office of an earlier release does not say whether it is of one
 
 
