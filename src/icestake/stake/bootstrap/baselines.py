@@ -241,9 +241,8 @@ class Baselines:
                 receding = own[ROAD] > self._sent[slot, ROAD] and own[ROAD] > 2.0 * self._beacons.table[slot, PATH]
                 self._sent[slot] = own
                 rank = self._beacons.rank(beacon) + (0.0 if first else -RECEDING if receding else 1.0)
-                self._outbox.post(
-                    wire.BASELINES, beacon.tag, self._pack(beacon.tag, own), 1 + (first or receding), rank
-                )
+                eager = 2 if first or receding else 1
+                self._outbox.post(wire.BASELINES, beacon.tag, self._pack(beacon.tag, own), eager, rank)
                 if first:
                     self._young_until[slot] = neighbours.round + YOUNG_ROUNDS
             elif neighbours.round <= self._young_until[slot]:

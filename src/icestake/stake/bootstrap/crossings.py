@@ -70,7 +70,7 @@ class Crossings:
 
     def _fits_range(self, pose: Pose, me: complex, peer: Peer, theirs: Patch) -> bool:
         """A peer's patch may still have the line where it stood before it was moved, and this stake with it."""
-        miss_m = min(abs(abs(pose.in_world(hand, me) - theirs.points[0]) - peer.flat_m) for hand in HANDS)
+        miss_m = float(min(abs(abs(pose.in_world(hand, me) - theirs.points[0]) - peer.flat_m) for hand in HANDS))
         return not peer.flat_m or miss_m < RANGE_MISS * self._model.range_m + 3.0 * math.sqrt(pose.variance_at(me))
 
     def _cross(self, span: _Span, baselines: Floats, now_s: float) -> Pose | None:

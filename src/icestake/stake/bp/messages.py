@@ -87,7 +87,7 @@ class Messages:
 
     def all_placed(self) -> bool:
         """Whether every ranged peer has one mode."""
-        return self.count(1) == np.count_nonzero(self._neighbours.table[:, RANGE])
+        return self.count(1) == int(np.count_nonzero(self._neighbours.table[:, RANGE]))
 
     def placed(self, modes: int | None = None) -> np.ndarray:
         table = self._neighbours.table
@@ -118,7 +118,8 @@ class Messages:
     def widest_pair(self) -> tuple[complex, complex]:
         """The two modes, of any one peer, that lie furthest apart."""
         pairs = self._neighbours.clouds[self.placed(2), :, 0].tolist()
-        return max(pairs, key=lambda pair: abs(pair[0] - pair[1]), default=(0j, 0j))
+        one, other = max(pairs, key=lambda pair: abs(pair[0] - pair[1]), default=[0j, 0j])
+        return one, other
 
     def with_mirror_image(self, peaks: list[Gaussian]) -> list[Gaussian]:
         """Where peers have two modes, the best peak and its image in their mirror; nothing if other peaks remain.

@@ -213,7 +213,7 @@ class FaultState:
             test.wrong, test.error_m2 = others.outrun(receiver.track(others.now_s).position)
         if len(everyone.slots) > len(trusted.slots):
             by_all = others.examine(receiver, everyone)
-        spared = self.verdict.disputed and by_all.each_wrong.max() < CLEARED  # one cannot be a whole side
+        spared = self.verdict.disputed and float(by_all.each_wrong.max()) < CLEARED  # one cannot be a whole side
         test.is_cleared = by_all.wrong < CLEARED and test.heard >= max(self._witnesses - spared, 1)
         test.is_cleared &= (test.has_all and 2 * test.heard > self._heard) or not self._awaits_retrial
         if self.verdict.excluded:  # those that are out may be wrong together, so they outvote nobody who is in

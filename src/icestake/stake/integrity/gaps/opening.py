@@ -91,7 +91,7 @@ def _crosses(offsets: np.ndarray) -> np.ndarray:
 
 def _may_bend(rates: np.ndarray) -> bool:
     """Whether sound ice could give such rates, and there are links enough to show that it did."""
-    return len(rates) >= FEWEST_BENT and np.abs(rates).max() < BENT_M_PER_S
+    return len(rates) >= FEWEST_BENT and float(np.abs(rates).max()) < BENT_M_PER_S
 
 
 def is_sharp(offsets: np.ndarray, rates: np.ndarray, sigmas: np.ndarray, least: float, by: float) -> bool:
@@ -100,7 +100,7 @@ def is_sharp(offsets: np.ndarray, rates: np.ndarray, sigmas: np.ndarray, least: 
         return True
     ramps = _RAMP * np.maximum((offsets[:, None] / _NORMALS).real - _FEET, 0) / (RANGE_CELLS - _FEET)
     jump, ramp = (_fits(offsets, rates, sigmas, least, shares).misfits.min() for shares in (_crosses(offsets), ramps))
-    return ramp - jump > by * max(jump / (len(rates) - _UNKNOWNS), 1.0)
+    return bool(ramp - jump > by * max(jump / (len(rates) - _UNKNOWNS), 1.0))
 
 
 def crack(offsets: np.ndarray, rates: np.ndarray, sigmas: np.ndarray, least: float) -> np.ndarray:
