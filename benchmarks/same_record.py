@@ -16,6 +16,7 @@ from itertools import zip_longest
 from pathlib import Path
 
 import click
+import tomli_w
 
 from benchmarks.scoreboard.versions import CHECKOUT, RESULTS, Version
 
@@ -48,10 +49,24 @@ SURVEYS: dict[str, tuple[int, dict[str, object]]] = {  # rounds, and keys of the
 }
 
 
+def survey(name: str, folder: Path) -> Path:
+    """Writes its files, and returns that of the scenario."""
+    rounds, keys = SURVEYS[name]
+    rows = ["id,x,y,gps,gateway"]
+    for n in range(SIDE**2):
+        row, column = divmod(n, SIDE)
+        has_gps = row in (0, SIDE - 1) and column in (0, SIDE - 1) and name != "no-receivers"
+        is_gateway = n == 2 and name in ("gateway", "everything")
+        rows.append(f"s{n},{column * SPACING_M + n * 7 % 11},{row * SPACING_M + n * 5 % 13},{has_gps:d},{is_gateway:d}")
+    folder.mkdir(exist_ok=True)
+    (folder / "stakes.csv").write_text("\n".join(rows))
+    settings = {"stakes": "stakes.csv", "seed": 1, "duration_s": rounds * ROUND_S} | keys
+    (folder / "survey.toml").write_text(tomli_w.dumps(settings))
+    return folder / "survey.toml"
+
+
 def trace(name: str) -> list[tuple[float, str, int]]:
     """The time, the stake and a checksum of each wake and relay, on whichever `icestake` is first on the path."""
-    import tomli_w
-
     from icestake.engines.sim import run_sim
     from icestake.stake.stake import Stake
     from icestake.world.scenario import load_scenario
@@ -76,19 +91,8 @@ def trace(name: str) -> list[tuple[float, str, int]]:
         def relay(self, *arguments):
             return self.noted(super().relay(*arguments))
 
-    rounds, keys = SURVEYS[name]
-    rows = ["id,x,y,gps,gateway"]
-    for n in range(SIDE**2):
-        row, column = divmod(n, SIDE)
-        has_gps = row in (0, SIDE - 1) and column in (0, SIDE - 1) and name != "no-receivers"
-        is_gateway = n == 2 and name in ("gateway", "everything")
-        rows.append(f"s{n},{column * SPACING_M + n * 7 % 11},{row * SPACING_M + n * 5 % 13},{has_gps:d},{is_gateway:d}")
     with tempfile.TemporaryDirectory(prefix="icestake-same-record-") as scratch:
-        folder = Path(scratch)
-        (folder / "stakes.csv").write_text("\n".join(rows))
-        settings = {"stakes": "stakes.csv", "seed": 1, "duration_s": rounds * ROUND_S} | keys
-        (folder / "survey.toml").write_text(tomli_w.dumps(settings))
-        run_sim(load_scenario(folder / "survey.toml"), folder / "run", 1, make_stake=Traced)
+        run_sim(load_scenario(survey(name, Path(scratch))), Path(scratch, "run"), 1, make_stake=Traced)
     return wakes
 
 

@@ -19,6 +19,9 @@ if {"avx2", "fma"} <= set(Path("/proc/cpuinfo").read_text().split()):
     os.environ.setdefault("NUMBA_CPU_NAME", "x86-64-v3")
     os.environ.setdefault("NUMBA_CPU_FEATURES", "")
 
+# Or what earlier runs have left in the user's cache would decide which stake a test gets.
+os.environ.setdefault("ICESTAKE_COMPILE", "never")
+
 # A shell has its background jobs ignore SIGINT, and their children inherit that. Tests send it.
 signal.signal(signal.SIGINT, signal.default_int_handler)
 

@@ -9,9 +9,9 @@ import sys
 from contextlib import suppress
 
 import numpy as np
-import pyarrow.parquet as pq
 import pytest
 
+from benchmarks.same_twin import rows
 from icestake.engines.processes import run_processes
 from icestake.engines.sim import checkpoints, pickling, run_sim
 from icestake.engines.sim.share import Share
@@ -23,15 +23,6 @@ from tests.engines.sim.test_run import table
 from tests.world.support import DEFAULTS, every_fault, fault, field, make, write
 
 ROUNDS = 40
-
-
-def rows(folder):
-    """Of every table, also those in folders within folders."""
-    tables = {}
-    for path in folder.rglob("*.parquet"):
-        tables.setdefault(str(path.parent.relative_to(folder)), []).extend(map(repr, pq.read_table(path).to_pylist()))
-    notes = [line for path in folder.glob("logs/*") for line in path.read_text().splitlines()]
-    return {name: sorted(each) for name, each in (tables | {"logs": notes}).items()}
 
 
 @pytest.fixture(scope="module")

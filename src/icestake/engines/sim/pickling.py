@@ -1,33 +1,45 @@
-"""Saves a graph of live objects to a file and loads it again, knowing nothing of what they are."""
+"""Saves a graph of live objects to a file and loads it again, knowing nothing of what they are.
+
+The stakes in it may be saved from the plain package and loaded into its compiled twin, or the other way round.
+"""
 
 import os
 import pickle
-import pkgutil
 import sys
 from array import array
 from collections.abc import Sequence
+from enum import Enum
+from functools import cache, cached_property
 from pathlib import Path
-from typing import Any, BinaryIO
+from types import MethodType
+from typing import Any, BinaryIO, cast
 
 import cloudpickle
 import numpy as np
 import pyarrow as pa
 
+from icestake.engines.sim.twin.names import PLAIN, TWIN, has_twin, within
 from icestake.files import sync_folder
 
 
-def dump(state: object, path: Path, given: Sequence[object], home: Path) -> None:
+def dump(state: object, path: Path, given: Sequence[object], home: Path, stakes: Sequence[object] = ()) -> None:
     """The objects in `given` are not saved, and nor is `home` in any path. `load` puts its own in their places."""
     with pa.CompressedOutputStream(path.open("wb"), "zstd") as stream:
-        _Pickler(stream, given, home).dump(state)
+        pickler = _Pickler(stream, given, home)
+        pickler.dump(stakes)  # by themselves, since an engine has objects of the plain package too
+        pickler.dump(state)
     with path.open("rb") as file:
         os.fsync(file.fileno())
     sync_folder(path.parent)
 
 
-def load(path: Path, given: Sequence[object], home: Path) -> Any:
+def load(path: Path, given: Sequence[object], home: Path, package: str = PLAIN) -> Any:
+    """The stakes are made of the classes of that package."""
     with pa.CompressedInputStream(path.open("rb"), "zstd") as stream:
-        return _Unpickler(stream, [*given, home]).load()
+        unpickler = _Unpickler(stream, [*given, home], package)
+        unpickler.load()
+        unpickler.package = PLAIN
+        return unpickler.load()
 
 
 class _Pickler(cloudpickle.Pickler):
@@ -42,7 +54,11 @@ class _Pickler(cloudpickle.Pickler):
         if id(value) in self._given:
             return _given, (self._given[id(value)],)
         if id(value) in self._constants:
-            return pkgutil.resolve_name, (self._constants[id(value)],)
+            return _constant, self._constants[id(value)]
+        if _is_part(value.__class__):
+            return _blank, (type(value),), _attributes(value), None, None, _fill
+        if isinstance(value, MethodType) and _is_part(cast(Any, value.__self__).__class__):
+            return getattr, (value.__self__, value.__name__)
         if isinstance(value, Path) and value.is_relative_to(self._home):
             return Path, (self._home, *value.relative_to(self._home).parts)
         if type(value) is np.ndarray and value.size and not value.dtype.hasobject:
@@ -55,20 +71,21 @@ class _Pickler(cloudpickle.Pickler):
 
 
 class _Unpickler(pickle.Unpickler):
-    def __init__(self, file: BinaryIO, given: Sequence[object]) -> None:
+    def __init__(self, file: BinaryIO, given: Sequence[object], package: str) -> None:
         super().__init__(file)
-        self._given = given
+        self._given, self.package = given, package
 
     def find_class(self, module: str, name: str) -> Any:
-        is_given = (module, name) == (__name__, _given.__name__)
-        return self._given.__getitem__ if is_given else super().find_class(module, name)
+        if module == __name__ and name in (_given.__name__, _constant.__name__):
+            return self._given.__getitem__ if name == _given.__name__ else self.find_class
+        return super().find_class(within(self.package, module), name)
 
 
-def _constants() -> dict[int, str]:
-    """The full names of this package's constants, by their ids."""
-    modules = [module for name, module in sys.modules.items() if name.startswith("icestake.")]
+def _constants() -> dict[int, tuple[str, str]]:
+    """The modules and names of this package's constants, by their ids."""
+    modules = [module for name, module in sys.modules.items() if name.startswith(("icestake.", f"{TWIN}."))]
     return {
-        id(value): f"{module.__name__}:{name}"
+        id(value): (module.__name__, name)
         for module in modules
         for name, value in vars(module).items()
         if name.isupper() and not callable(value)
@@ -78,6 +95,42 @@ def _constants() -> dict[int, str]:
 def _given(place: int) -> object:
     """Only its name is saved."""
     raise pickle.UnpicklingError(f"object {place} must be given to `load`")
+
+
+def _constant(module: str, name: str) -> object:
+    """Only its name is saved."""
+    raise pickle.UnpicklingError(f"{module}.{name} must be found by `load`")
+
+
+@cache
+def _is_part(kind: type) -> bool:
+    """Of a stake, and made of attributes, which the two packages keep in different ways."""
+    return has_twin(kind.__module__) and not issubclass(kind, tuple | list | Enum | Exception)
+
+
+def _attributes(part: Any) -> dict[str, object]:
+    if hasattr(part, "__mypyc_attrs__"):
+        (attributes := part.__getstate__()).pop("__dict__", None)  # a generic class has one, which is empty
+        return attributes
+    state: Any = object.__getstate__(part)
+    attributes = (state[0] or {}) | state[1] if isinstance(state, tuple) else state or {}
+    cached = _cached(part.__class__)
+    return {name: value for name, value in attributes.items() if name not in cached} if cached else attributes
+
+
+@cache
+def _cached(kind: type) -> set[str]:
+    """The twin works these out each time, and has no room for them."""
+    return {name for name, value in vars(kind).items() if isinstance(value, cached_property)}
+
+
+def _blank(kind: Any) -> object:
+    return kind.__new__(kind)
+
+
+def _fill(part: object, attributes: dict[str, object]) -> None:
+    for name, value in attributes.items():
+        object.__setattr__(part, name, value)
 
 
 def _view(shape: Any, dtype: np.dtype, base: np.ndarray, offset: int, strides: Any, is_writeable: bool) -> np.ndarray:

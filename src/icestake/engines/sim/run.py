@@ -19,6 +19,7 @@ from icestake.engines.sim import checkpoints
 from icestake.engines.sim.checkpoints import Checkpoint
 from icestake.engines.sim.share import Job, MakeStake, Spent
 from icestake.engines.sim.stops import held_stops
+from icestake.engines.sim.twin.builds import Twin, twin_for
 from icestake.engines.sim.workers import Solo, Workers
 from icestake.errors import UserError
 from icestake.files import write_whole
@@ -82,7 +83,8 @@ def run_sim(
             return Usage(**json.loads((out / USAGE_FILE).read_bytes()))
         with sole_use(out):
             start = _starting_point(scenario, out, workers, is_begun)
-        make_stake = make_stake or _real_stake()
+        is_real, make_stake = not make_stake, make_stake or _real_stake()
+        twin = twin_for(stakes * (scenario.rounds - start.step // SLOTS), start.workers) if is_real else None
         ids = dict(zip(scenario.addresses.tolist(), scenario.stakes.ids, strict=True))
         job = Job(scenario, out, share_out(scenario, start.workers), ids, frozenset(without), make_stake)
         with sole_use(out), _lazy_collector(), held_stops() as stops:
@@ -90,7 +92,7 @@ def run_sim(
                 checkpoints.roll_back(out, start)
             if not start.step:
                 prepare_office(scenario, out)
-            return _run(job, start, stops)
+            return _run_twin(job, twin, start, stops) if twin else _run(job, start, stops)
     except OSError as error:
         raise UserError(f"the run in {out} cannot go on: {error}") from error
 
@@ -134,6 +136,18 @@ def _check_memory(stakes: int, workers: int) -> None:
             f"the sim needs at least {needed / MIB:,.0f} MiB of memory for {stakes:,} stakes on {workers} workers, "
             f"and this machine has {free / MIB:,.0f} MiB free. Use fewer stakes or --workers, or a larger machine"
         )
+
+
+def _run_twin(job: Job, twin: Twin, start: Checkpoint, stops: list[int]) -> Usage:
+    """The twin checks every value against its annotation, so it may fail where the plain stake does not."""
+    try:
+        return _run(job._replace(make_stake=twin.stake, together=twin.together), start, stops)
+    except (UserError, OSError, MemoryError):
+        raise
+    except Exception:
+        log.warning("the compiled stake failed, so the plain one goes on from the last checkpoint", exc_info=True)
+    checkpoints.roll_back(job.out, start := checkpoints.read_checkpoint(job.out))
+    return _run(job, start, stops)
 
 
 def _run(job: Job, start: Checkpoint, stops: list[int]) -> Usage:

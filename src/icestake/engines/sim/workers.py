@@ -128,6 +128,8 @@ class Workers:
         except (EOFError, ConnectionError):
             process = self._processes[number]
             process.join(_EXIT_WAIT_S)
+            if process.exitcode == -signal.SIGSEGV:
+                raise WorkerError(f"sim worker {number} died of a segmentation fault") from None
             hint = ", most likely for lack of memory" if process.exitcode == -signal.SIGKILL else ""
             raise UserError(f"sim worker {number} died with exit code {process.exitcode}{hint}") from None
         if isinstance(answer, Exception):
