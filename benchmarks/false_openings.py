@@ -19,8 +19,9 @@ from icestake.record.crevasse_scores import true_line
 from icestake.record.reader import Record
 from icestake.stake.core.alarms import Alarms
 from icestake.stake.hazard_map.vicinity import VOUCHES, standing
-from icestake.stake.integrity.gaps.cracks import LOOK_S, CrackWatch
+from icestake.stake.integrity.gaps.cracks import CrackWatch
 from icestake.stake.integrity.gaps.opening import RANGE_CELLS
+from icestake.stake.integrity.gaps.replay import LOOK_S
 from icestake.stake.integrity.gaps.suspicions import Suspicions
 from icestake.stake.model import model_of
 from icestake.stake.ports import Reading

@@ -3,13 +3,16 @@
 from array import array
 from bisect import bisect_left
 from collections.abc import Iterator
+from functools import lru_cache
+from operator import attrgetter
 
-from icestake.stake.ledger.disk import ALL_TIME_S, Changes, Entry, each_once, log_order
+from icestake.stake.ledger.disk import ALL_TIME_S, Changes, Entry, each_once
 from icestake.stake.ports import Reading, address
 
 _ROW = 3  # time, range, and the rest in one whole number: the two marks, count, lead and lag from the lowest bit up
 _UNCONFIRMED, _COLLECTED = 1, 2
 _COUNT_AT, _LEAD_AT, _LAG_AT = 2, 18, 35
+_LOG_ORDER = attrgetter(*(f"reading.{name}" for name in ("t_s", "a", "b", "key", "range_m")))  # as `log_order`
 
 
 class MemoryDisk:
@@ -60,17 +63,19 @@ class MemoryDisk:
         self._slots.update(changes.slots)
 
     def log(self, peer: int, first_s: int = ALL_TIME_S[0], last_s: int = ALL_TIME_S[1]) -> list[Entry]:
-        found = []
-        for ends, rows in self._links.get(peer, {}).items():
-            for at in range(_place(rows, first_s), _place(rows, last_s + 1), _ROW):
-                (t_s, half), rest = divmod(rows[at], 1.0), int(rows[at + 2])
-                a, b = ends[::-1] if half else ends
-                count, lead_s, lag_s = rest >> _COUNT_AT & 0xFFFF, rest >> _LEAD_AT & 0x1FFFF, rest >> _LAG_AT
-                reading = Reading(a, b, t_s, rows[at + 1], "", count, float(lead_s), float(lag_s))
-                found.append(Entry(peer, reading, bool(rest & _UNCONFIRMED), bool(rest & _COLLECTED)))
+        found, new = [], tuple.__new__  # which takes a third of the time of a named tuple's own
+        for (low, high), rows in self._links.get(peer, {}).items():
+            if rows[-_ROW] < first_s:
+                continue
+            values = iter(rows[_place(rows, first_s) : _place(rows, last_s + 1)])
+            for stamp, range_m, rest in zip(values, values, values, strict=True):
+                count, lead_s, lag_s, unconfirmed, collected = _unpacked(rest)
+                a, b, t_s = (high, low, stamp - 0.5) if stamp % 1.0 else (low, high, stamp)
+                reading = new(Reading, (a, b, t_s, range_m, "", count, lead_s, lag_s))
+                found.append(new(Entry, (peer, reading, unconfirmed, collected)))
         if others := self._others.get(peer):
             found += [entry for entry in others.values() if first_s <= entry.reading.t_s <= last_s]
-        found.sort(key=lambda entry: log_order(entry.reading))
+        found.sort(key=_LOG_ORDER)
         return found
 
     def find(self, key: str) -> Reading | None:
@@ -148,6 +153,14 @@ class MemoryDisk:
         return None
 
 
+@lru_cache(maxsize=4096)
+def _unpacked(packed: float) -> tuple[int, float, float, bool, bool]:
+    """A row's count, lead, lag and marks."""
+    rest = int(packed)
+    count, lead_s, lag_s = rest >> _COUNT_AT & 0xFFFF, rest >> _LEAD_AT & 0x1FFFF, rest >> _LAG_AT
+    return count, float(lead_s), float(lag_s), bool(rest & _UNCONFIRMED), bool(rest & _COLLECTED)
+
+
 def _name(reading: Reading) -> tuple[tuple[int, int], float]:
     """A measured reading's link, lower end first, and the stamp of its row."""
     a, b, t_s = reading[:3]
@@ -168,4 +181,6 @@ def _place(rows: "array[float]", stamp: float) -> int:
     """The index of the first row whose time is at least `stamp`."""
     if not rows or rows[-_ROW] < stamp:
         return len(rows)
+    if rows[0] >= stamp:
+        return 0
     return _ROW * bisect_left(range(0, len(rows), _ROW), stamp, key=rows.__getitem__)

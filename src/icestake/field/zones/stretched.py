@@ -10,7 +10,8 @@ from scipy.sparse import coo_array
 from icestake.field.links.histories import Histories
 from icestake.field.links.rates import SUDDEN_DAYS, Rates
 from icestake.field.links.stepped import level_m
-from icestake.stake.integrity.gaps.cracks import CLOSED_M, LEAST_M_PER_S, ROUGH_SHARE
+from icestake.stake.integrity.gaps.cracks import CLOSED_M, ROUGH_SHARE
+from icestake.stake.integrity.gaps.replay import LEAST_M_PER_S
 from icestake.stake.ports import DAY_S
 
 _FEWEST_LINKS = 4

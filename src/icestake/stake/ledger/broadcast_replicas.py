@@ -19,7 +19,7 @@ from dataclasses import dataclass
 
 from icestake.stake.ledger import records as wire
 from icestake.stake.ledger.capacity import BULK_ROUNDS, MOST_TRIES, REFILL_ROUNDS, Means
-from icestake.stake.ledger.disk import Changes, Disk, DiskError, Entry, log_order
+from icestake.stake.ledger.disk import ALL_TIME_S, Changes, Disk, DiskError, Entry, log_order
 from icestake.stake.ledger.packing import rough_bytes
 from icestake.stake.ledger.replicas import MISSING_ROUNDS
 from icestake.stake.ledger.senders import Senders
@@ -55,17 +55,16 @@ class _Held:
         self.hashes = array("q")
 
     def __contains__(self, reading: Reading) -> bool:
-        return self._find(reading)[2]
+        hashes, value = self.hashes, _hash(reading)
+        return (at := bisect_left(hashes, value)) < len(hashes) and hashes[at] == value
 
     def set(self, reading: Reading, is_held: bool) -> None:
-        value, at, was_held = self._find(reading)
-        self.hashes[at : at + was_held] = array("q", [value] * is_held)
-
-    def _find(self, reading: Reading) -> tuple[int, int, bool]:
-        a, b, t_s, range_m, key = reading[:5]
-        value = hash((a, b, t_s + 0.5, range_m, zlib.crc32(key.encode())))  # the same in every process
-        at = bisect_left(self.hashes, value)
-        return value, at, at < len(self.hashes) and self.hashes[at] == value
+        hashes, value = self.hashes, _hash(reading)
+        was_held = (at := bisect_left(hashes, value)) < len(hashes) and hashes[at] == value
+        if is_held and not was_held:
+            hashes.insert(at, value)
+        elif was_held and not is_held:
+            del hashes[at]
 
 
 class Spares:
@@ -80,6 +79,7 @@ class Spares:
         self._own, self._disk, self._senders, self._means, self._round_s = own_address, disk, senders, means, round_s
         self._held, self._quiet = _Held(), _Held()
         self._held_bytes = 0.0  # of all but the quiet
+        self._held_from_s = ALL_TIME_S[0]  # none of those is older
         self._distant_bytes = 0.0  # of those, what this life took from beyond the district. It displaces no others
         self.is_short = False  # of room, since the last collection
         self._unsaid: dict[_Topic, _Unsaid] = {}  # in the order of saying
@@ -94,9 +94,14 @@ class Spares:
         first = next(iter(self._unsaid.values()), None)
         return max(self._due_s, self._onward_s) if first and self._is_onward(first) else self._due_s
 
-    @property
-    def entries(self) -> list[Entry]:
-        return self._disk.log(self._own) if self._held.hashes or self._quiet.hashes else []
+    def entries(self, first_s: int = ALL_TIME_S[0], last_s: int = ALL_TIME_S[1]) -> list[Entry]:
+        return self._disk.log(self._own, first_s, last_s) if self._held.hashes or self._quiet.hashes else []
+
+    def lasting(self) -> list[Entry]:
+        """All but the quiet."""
+        entries = [each for each in self.entries(self._held_from_s) if not each.unconfirmed]
+        self._held_from_s = math.floor(entries[0].reading.t_s) if entries else ALL_TIME_S[1]
+        return entries
 
     def spread(self, readings: list[Reading], now_s: float) -> None:
         """Takes the log of a peer that is out of reach."""
@@ -153,7 +158,7 @@ class Spares:
 
     def say_again(self, now_s: float) -> None:
         """A neighbour may have lost its spares, and those that still have them may be next."""
-        held = (entry.reading for entry in self.entries if not entry.unconfirmed) if self._held.hashes else ()
+        held = [entry.reading for entry in self.lasting()] if self._held.hashes else []
         self._said, self._onward_s = _Held(), -math.inf
         self._hurried_s = now_s + (YIELD_ROUNDS + REFILL_ROUNDS) * self._round_s
         self._plan(held, RELAYS_AGAIN, SAYINGS, now_s + YIELD_ROUNDS * self._round_s)
@@ -220,6 +225,8 @@ class Spares:
         """Returns those that are new. One that was quiet is so no longer."""
         new = [each for each in dict.fromkeys(readings) if each not in self._held]
         if entries := [Entry(self._own, reading, unconfirmed=is_quiet) for reading in new]:
+            if not is_quiet:
+                self._held_from_s = min(self._held_from_s, math.floor(min([each.t_s for each in new])))
             self._disk.commit(Changes(enter=entries))
             self._note(entries, is_held=True)
         return new
@@ -231,12 +238,13 @@ class Spares:
             end for end, at_s in senders.heard_s.items() if at_s < since_s or wire.began_empty(senders.stamp_of(end))
         }
 
-        def worth(entry: Entry) -> tuple[bool, bool]:
-            return not at_risk.isdisjoint(ends := _ends(entry.reading)), self._is_near(ends)
-
-        dropped = sorted((each for each in self.entries if each.unconfirmed), key=worth)[: MOST_QUIET // 8]
-        self._drop(dropped)
-        self.is_short |= any(worth(each)[0] for each in dropped)
+        quiet = [each for each in self.entries() if each.unconfirmed]
+        links = [(each.reading.a, each.reading.b) for each in quiet]
+        worth = {link: (not at_risk.isdisjoint(link), self._is_near(link)) for link in dict.fromkeys(links)}
+        worths = [worth[link] for link in links]
+        dropped = sorted(range(len(quiet)), key=worths.__getitem__)[: MOST_QUIET // 8]
+        self._drop([quiet[place] for place in dropped])
+        self.is_short |= any(worths[place][0] for place in dropped)
 
     def _drop(self, entries: list[Entry]) -> None:
         self._disk.commit(Changes(drop=entries))
@@ -270,10 +278,10 @@ class Spares:
         if (unsaid := self._unsaid.get(topic)) is None:
             return
         for reading in said:
-            if reading in unsaid.times:
-                unsaid.times[reading] -= times
-                if unsaid.times[reading] <= 0:
-                    del unsaid.times[reading]
+            if (left := unsaid.times.get(reading, 0)) > times:
+                unsaid.times[reading] = left - times
+            elif left:
+                del unsaid.times[reading]
         if not unsaid.times:
             del self._unsaid[topic]
             self._due_s = self._due_s if self._unsaid else math.inf
@@ -289,8 +297,16 @@ class Spares:
         self._unsaid = dict(sorted(self._unsaid.items(), key=turn))
 
     def _is_near(self, ends: _Ends) -> bool:
-        return any(end == self._own or end in self._senders.lives for end in ends)
+        lives = self._senders.lives
+        return ends[0] in lives or ends[1] in lives or self._own in ends
 
 
 def _ends(reading: Reading) -> _Ends:
-    return min(reading.a, reading.b), max(reading.a, reading.b)
+    a, b = reading.a, reading.b
+    return (a, b) if a < b else (b, a)
+
+
+def _hash(reading: Reading) -> int:
+    """The same in every process."""
+    key = reading.key
+    return hash((reading.a, reading.b, reading.t_s + 0.5, reading.range_m, zlib.crc32(key.encode()) if key else 0))

@@ -17,8 +17,18 @@ from icestake.stake.ledger.backlog import CROWD, Load
 from icestake.stake.ledger.broadcast_replicas import YIELD_ROUNDS, Spares
 from icestake.stake.ledger.capacity import LEAST_ROOM, Means
 from icestake.stake.ledger.cursor import hash_of
-from icestake.stake.ledger.disk import DERIVED_ID, Disk, DiskDamagedError, DiskError, Entry, each_once, peer_of
+from icestake.stake.ledger.disk import (
+    ALL_TIME_S,
+    DERIVED_ID,
+    Disk,
+    DiskDamagedError,
+    DiskError,
+    Entry,
+    each_once,
+    peer_of,
+)
 from icestake.stake.ledger.exchange import Exchange, Synced
+from icestake.stake.ledger.log import Revised
 from icestake.stake.ledger.overhearing import THIN, Overhearer
 from icestake.stake.ledger.pending import NOTHING, OWN_FRAME, RIDE_ALONG, Link
 from icestake.stake.ledger.replicas import MISSING_ROUNDS, Copies
@@ -136,19 +146,23 @@ class Ledger:
 
     def uncollected(self, overheard: bool = True) -> tuple[list[Reading], bytes]:
         """The readings that a crew has yet to take, and a mark that names them. One that may be refused is left."""
-        entries = self._attempt(self._collectable)
+
+        def act(exchange: Exchange) -> list[Entry]:
+            return (exchange.spares.entries() if overheard else exchange.spares.lasting()) + self._collectable(exchange)
+
+        entries = self._attempt(act)
         if entries is None:
             raise DiskError("the stake cannot read its disk")
-        entries = [each for each in entries if overheard or not (each.peer == self._own and each.unconfirmed)]
         return each_once(entries, self._own), b"".join({mark_of(entry.reading) for entry in entries})
 
-    def collected(self, mark: bytes) -> bool:
-        """Takes word that the readings of a mark are safe elsewhere. True once that is synced."""
+    def collected(self, mark: bytes, span_s: tuple[int, int] = ALL_TIME_S) -> bool:
+        """Takes word that the readings of a mark, all within that span, are safe elsewhere. True once it is synced."""
         marks = {mark[at : at + _MARK_BYTES] for at in range(0, len(mark), _MARK_BYTES)}
 
         def act(exchange: Exchange) -> bool:
             self._commit(exchange)
-            entries = [entry for entry in self._collectable(exchange) if mark_of(entry.reading) in marks]
+            held = exchange.spares.entries(*span_s) + self._collectable(exchange, span_s)
+            entries = [entry for entry in held if mark_of(entry.reading) in marks]
             exchange.book.collect([entry for entry in entries if entry.peer != self._own])
             exchange.shed()
             self._commit(exchange)
@@ -368,6 +382,11 @@ class Ledger:
         return self._exchange.book.covered | self.copies.missing if self._exchange else frozenset()
 
     @property
+    def revised_s(self) -> Revised | None:
+        """What has been collected or dropped since its reader last cleared it. Each opening of the disk has its own."""
+        return self._exchange.book.revised_s if self._exchange else None
+
+    @property
     def is_short_of_room(self) -> bool:
         """Whether it has turned nearby stakes' spares away, or dropped some, since the last collection."""
         return self._exchange is not None and self._exchange.spares.is_short
@@ -424,10 +443,11 @@ class Ledger:
         self.idle_until_s = -math.inf
         return done
 
-    def _collectable(self, exchange: Exchange) -> list[Entry]:
+    def _collectable(self, exchange: Exchange, span_s: tuple[int, int] = ALL_TIME_S) -> list[Entry]:
+        """All but the spares."""
         book = exchange.book
-        entries = (entry for peer in sorted(book.tallies) for entry in book.log(peer) if not entry.collected)
-        return exchange.spares.entries + [entry for entry in entries if not book.is_open(entry)]
+        entries = (entry for peer in sorted(book.tallies) for entry in book.uncollected(peer, *span_s))
+        return [entry for entry in entries if not book.is_open(entry)]
 
     def _sync(self, exchange: Exchange) -> None:
         """Readings and answers go into one commit. Repairs are then planned from the disk, in the order heard."""
@@ -533,7 +553,7 @@ class Ledger:
             return
         away = self.copies.review(book, exchange.outbox, now_s)
         for peer in sorted(self.copies.missing):
-            own = (each for each in book.log(peer) if not (each.collected or each.is_copy(self._own)))
+            own = (each for each in book.uncollected(peer) if not each.is_copy(self._own))
             exchange.spares.spread_locally([each.reading for each in own if not book.is_open(each)], now_s)
         if away is None:
             return

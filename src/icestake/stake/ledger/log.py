@@ -1,13 +1,14 @@
 """A stake's logs: what is on its disk, what waits for the next commit, and what it would cost to give back."""
 
 import math
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 from icestake.stake.ledger import records as wire
 from icestake.stake.ledger.capacity import BULK_ROUNDS, Means
 from icestake.stake.ledger.cursor import name_of, names_in
-from icestake.stake.ledger.disk import Changes, Disk, Entry, peer_of
+from icestake.stake.ledger.disk import ALL_TIME_S, Changes, Disk, Entry, peer_of
 from icestake.stake.ledger.packing import rough_bytes
 from icestake.stake.ports import DAY_S, Reading
 
@@ -16,6 +17,9 @@ UNASKED_BYTES = LOG_BYTES + wire.CURSOR_BYTES  # so short a log is sent without 
 GUESSED_SHARE = 1 / 150  # of the limit: a log's size is guessed until it has grown by this much, and then counted
 
 _INHERITED_SLOT = "inherited"  # a byte, then the names; written with the first commit
+_NEVER_S = ALL_TIME_S[1] + 1
+
+Revised = dict[tuple[int, bool], float]  # by the readings' taker, and whether they are copies: the earliest of them
 
 
 def refill_bytes(log_bytes: float) -> float:
@@ -50,6 +54,11 @@ class Log:
         self.oldest_s = math.inf  # of those readings
         self._confirmed: list[Entry] = []  # still marked on disk; a stale mark costs a resend, so they can wait
         self._uncounted: set[int] = set()  # peers whose tallies are out of date
+        self._shortened: set[int] = set()  # those of them that may have lost their newest reading
+        self._uncollected_from_s: dict[int, int] = {}  # by peer: all that is older is collected
+        self.revisions = Counter[int]()  # by peer: counts the changes to which of its log's readings are collected
+        self.revised_s: Revised = {}  # of the same changes, until their reader clears it
+        self.dropped = 0  # entries
         self._submitted: list[Reading] = []
         self._begin()
         self.is_synced = disk.is_synced()  # all that was on the disk when it was opened
@@ -66,11 +75,17 @@ class Log:
         self._inherited = frozenset(names_in(state[1:]) if state else map(name_of, asked))
         self._slots = [] if state else [(_INHERITED_SLOT, b"".join((b"\1", *sorted(self._inherited))))]
 
-    def log(self, peer: int) -> list[Entry]:
+    def log(self, peer: int, first_s: int = ALL_TIME_S[0], last_s: int = ALL_TIME_S[1]) -> list[Entry]:
         """What is on disk, in the order in which cursors count it: copies by their link, then the peer's own link."""
-        entries = self._disk.log(peer)
-        entries.sort(key=lambda entry: (0, *sorted(entry.reading[:2])) if entry.is_copy(self._own) else (1,))
+        entries, ends = self._disk.log(peer, first_s, last_s), (self._own, peer)
+        if any(each.reading.a not in ends or each.reading.b not in ends for each in entries):
+            entries.sort(key=lambda entry: (0, *sorted(entry.reading[:2])) if entry.is_copy(self._own) else (1,))
         return entries
+
+    def uncollected(self, peer: int, first_s: int = ALL_TIME_S[0], last_s: int = ALL_TIME_S[1]) -> list[Entry]:
+        """That part of `log`. It does not read what is older than all of it."""
+        first_s = max(first_s, self._uncollected_from_s.get(peer, first_s))
+        return [each for each in self.log(peer, first_s, last_s) if not each.collected] if first_s <= last_s else []
 
     def submitted(self) -> list[Reading]:
         """The stake's own submissions that were confirmed when the disk was opened. It tells them once."""
@@ -213,6 +228,7 @@ class Log:
         confirmed = [*(each for each in self._confirmed if each[:2] not in self._drop), *self._settled.values()]
         drop, enter = list(self._drop.values()), list(self._enter.values())
         changes = Changes(drop, (), enter, confirmed, self._collected, evidence_s, None, [*self._slots, *slots])
+        self._note_changes(changes)
         self._disk.commit(changes)
         self.unconfirmed.difference_update(self._drop, self._settled)
         self.surplus.difference_update(self._drop)
@@ -220,6 +236,7 @@ class Log:
         self._begin()
         self.copies_changed += sum(map(self._is_watched, (*drop, *enter, *confirmed, *changes.collected)))
         self._uncounted.update(entry.peer for entry in (*drop, *changes.collected))
+        self._shortened.update(entry.peer for entry in drop)
         for entry in enter:
             tally = self.tallies.setdefault(entry.peer, Tally())
             if entry.unconfirmed:
@@ -239,9 +256,27 @@ class Log:
 
     def recount(self) -> None:
         for peer in sorted(self._uncounted):
-            self._count(peer, self.log(peer))
+            if peer in self.tallies and peer not in self._shortened:
+                self._weigh(peer, self.uncollected(peer))
+            else:
+                self._count(peer, self.log(peer))
             self._uncounted.remove(peer)
+            self._shortened.discard(peer)
             self.cover(self.covered)
+
+    def _note_changes(self, changes: Changes) -> None:
+        """Before the commit, since one that raises may have been made."""
+        revised, from_s = [*changes.drop, *changes.collected], self._uncollected_from_s
+        for entry in changes.enter:
+            if entry.collected:
+                revised.append(entry)
+            elif entry.reading.t_s < from_s.get(entry.peer, ALL_TIME_S[0]):
+                from_s[entry.peer] = math.floor(entry.reading.t_s)
+        for entry in revised:
+            kind = entry.reading.a, entry.is_copy(self._own)
+            self.revised_s[kind] = min(self.revised_s.get(kind, math.inf), entry.reading.t_s)
+            self.revisions[entry.peer] += 1
+        self.dropped += len(changes.drop)
 
     def _begin(self) -> None:
         self._enter: dict[str | tuple, Entry] = {}
@@ -263,14 +298,20 @@ class Log:
         return reading.key if reading.key and not entry.is_copy(self._own) else (entry.peer, *reading[:4], reading.key)
 
     def _count(self, peer: int, entries: list[Entry]) -> None:
-        """Packs the log as a refill would."""
+        """Takes the whole log."""
         if not entries:
             self.tallies.pop(peer, None)
             return
-        tally = self.tallies[peer] = Tally()
+        self.tallies[peer] = Tally()
         for entry in entries if self.unconfirmed else [max(entries, key=lambda entry: entry.reading.last_s)]:
             self._date(entry)
-        readings = [each.reading for each in reversed(entries) if not (each.collected or each[:2] in self.surplus)]
+        self._weigh(peer, [each for each in entries if not each.collected])
+
+    def _weigh(self, peer: int, uncollected: list[Entry]) -> None:
+        """Packs them as a refill would."""
+        tally = self.tallies[peer] = Tally(newest_s=self.tallies[peer].newest_s)
+        self._uncollected_from_s[peer] = math.floor(min((each.reading.t_s for each in uncollected), default=_NEVER_S))
+        readings = [each.reading for each in reversed(uncollected) if each[:2] not in self.surplus]
         tally.oldest_s = min((reading.t_s for reading in readings), default=math.inf)
         tally.submitted_bytes = sum(rough_bytes(reading) for reading in readings if reading.key)
         while readings:

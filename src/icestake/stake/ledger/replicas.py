@@ -50,6 +50,7 @@ class Copies:
         self._spared: dict[int, set[Reading]] = {}  # by keeper that has refused them in its present life
         self._released: set[tuple[int, Reading]] = set()  # so they are not passed on to that end again
         self._seen: tuple = frozenset(), frozenset(), 0  # at the last look through the logs
+        self._all_shared: tuple[Log, int, dict[int, int]] | None = None  # when `_add_collected` found nothing to add
         self._is_unfinished = False  # the next review must look again regardless
         self.due_s = now_s + SETTLE_ROUNDS[1] * round_s
 
@@ -96,7 +97,7 @@ class Copies:
         is_news = self._is_unfinished or seen != self._seen or away != book.covered
         if is_news and near:
             logs = {
-                peer: [each for each in book.log(peer) if not (each.collected or book.is_open(each))]
+                peer: [each for each in book.uncollected(peer) if not book.is_open(each)]
                 for peer in sorted(book.tallies)
             }
             is_releasing = self._release(book, outbox, logs, set(near) - silent, now_s)
@@ -172,9 +173,12 @@ class Copies:
 
     def _add_collected(self, book: Log, away: Set[int], near: list[int]) -> None:
         """The folder that has them may be lost. They go at leisure, and count against no limit."""
-        own = self._own
+        own, state = self._own, (book, book.dropped, {peer: book.revisions[peer] for peer in away})
+        if state == self._all_shared:
+            return
         lone = [each for peer in sorted(away) for each in book.log(peer) if each.collected and own in each.reading[:2]]
         shared = {each.reading for peer in book.tallies.keys() - away for each in book.log(peer)} if lone else set()
+        self._all_shared = state if all(each.reading in shared for each in lone) else None
         for peer, entries in groupby(lone, key=lambda each: each.peer):
             keeper = min(near, key=partial(self._rank, peer=peer, book=book))
             for entry in entries:

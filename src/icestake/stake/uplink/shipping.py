@@ -29,7 +29,7 @@ RESHIP_S, MOST_RESHIP_S = (
 RESEND_ROUNDS = 150  # the same for an urgent parcel, up to a day
 OVERTAKEN_TRIPS = 2  # the further wait for a parcel, once a later one has its receipt
 OTHERS_S = 3 * DAY_S  # a reading that its taker has not got collected by then is sent by whoever holds it
-MARK_S = 1800.0  # receipts are gathered for this long, since each use of them reads the whole disk
+MARK_S = 1800.0  # receipts are gathered for this long, since each use of them costs a commit
 MOST_AWAITED = 64
 
 
@@ -135,6 +135,7 @@ class Shipper:
         if not due and now_s < self._recorded_s + COUNT_S:
             return
         self._recorded_s, wait_s = now_s, max(self._reship_s, RESEND_ROUNDS * self._round_s)
+        audits.follow(ledger.revised_s, ledger.absent)
         # Older ones go whole, in case the office could not read their record.
         fresh = [each for each in due if each.a == self._own and not each.key and now_s - each.last_s <= OTHERS_S]
         fresh.sort(key=lambda each: (each.b, -each.t_s))
@@ -166,7 +167,9 @@ class Shipper:
                 ledger.forget(readings := parcels.unpack_readings(parcel))
                 self._safe += filter(self._may_be_released, readings)
         if self._safe and self._key is not None and self._now_s // MARK_S > self._marked_s // MARK_S:
-            ledger.collected(b"".join(map(mark_of, self._safe)))  # if the disk fails, they are sent again
+            times_s = [each.t_s for each in self._safe]
+            span_s = math.floor(min(times_s)), math.ceil(max(times_s))
+            ledger.collected(b"".join(map(mark_of, self._safe)), span_s)  # if the disk fails, they are sent again
             self._safe = []
         self._marked_s = self._now_s
 

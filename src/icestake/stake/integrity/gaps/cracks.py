@@ -5,8 +5,7 @@ which may have lost its own. A new life also goes through the logs again, for th
 """
 
 import math
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from itertools import groupby
+from collections.abc import Callable, Iterable, Sequence
 from statistics import median_low
 
 import numpy as np
@@ -26,16 +25,15 @@ from icestake.stake.integrity.gaps.opening import (
     uneven,
 )
 from icestake.stake.integrity.gaps.records import TAG, gap, gaps_in, reminders_in, suspicion, suspicions_in, tag_in
+from icestake.stake.integrity.gaps.replay import LEAST_M_PER_S, LOOK_S, Histories, Replay, View, stretching, view_of
 from icestake.stake.integrity.gaps.suspicions import Suspicions
 from icestake.stake.ledger.disk import Disk, DiskError, peer_of
 from icestake.stake.ledger.slot import Slot, store
 from icestake.stake.model import Model
-from icestake.stake.ports import DAY_S, Reading
+from icestake.stake.ports import Reading
 from icestake.stake.radio.link import noise_m
 from icestake.stake.radio.neighbours import ABSENT_ROUNDS, MAX_PEERS, MAX_STRAYS, Neighbours
 
-LOOK_S = 7200.0
-LEAST_M_PER_S = 0.02 / DAY_S
 ROUGH_SHARE = 0.05  # of the ice's speed: sound ice bends enough to mimic a slower opening
 WIDE_M = 0.6  # a crack that has opened so far is barred, however slowly it did
 GROWN_M, GROWN_SIGMAS = 0.4, 2.0  # of a result: five errors of a link's change since its first mean
@@ -66,6 +64,7 @@ class CrackWatch:
         self.has_lost_gaps = gaps is None or undated is None
         self._closed_m: dict[int, float] = dict(gaps or ())
         self._company: set[int] = set(self._closed_m) if company is None else {each for (each,) in company}
+        self._replay = Replay()
         # The first ranges of links that no log has, until readings have been compared with them; and when that is.
         self._undated_m: dict[int, float] = dict(undated or ())
         self._compared_s = math.inf
@@ -106,7 +105,8 @@ class CrackWatch:
         for reading in sorted(readings, key=lambda each: each.t_s):
             address = peer_of(reading, self._neighbours.address)
             steps = history.steps if (history := self._histories.get(address)) else None
-            if not self._add(address, reading) or not self._neighbours.round:  # or it is from an earlier life
+            is_in_time = self._add(self._histories, address, reading)
+            if not is_in_time or not self._neighbours.round:  # or it is from an earlier life
                 self.has_past, self._look_s = True, min(self._look_s, now_s + SOON_ROUNDS * self._model.round_s)
             if history and history.steps is not steps:
                 self._voting_s = now_s + VOTING_ROUNDS * self._model.round_s
@@ -188,7 +188,7 @@ class CrackWatch:
         if now_s >= self._look_s:
             if 2 * len(offsets) > len(peers) and self.has_past:
                 found |= self._look_back(now_s, offsets, least)
-            found = self._widening(offsets, least, now_s < self._warned_s) | found
+            found = self._widening(view_of(self._histories), offsets, least, now_s < self._warned_s) | found
             found = {each: from_m for each, from_m in found.items() if not self._has_stepped_back(each, from_m)}
             self._suspected = self._breaking(offsets, least, now_s < self._warned_s)
             found = self._agreed(now_s) | found
@@ -301,32 +301,21 @@ class CrackWatch:
     def _closed_within_m(self) -> float:
         return max(CLOSED_M, CLOSED_SIGMAS * noise_m(self._model))
 
-    def _add(self, address: int, reading: Reading) -> bool:
+    def _add(self, histories: Histories, address: int, reading: Reading) -> bool:
         if not self._neighbours.plausible(reading.range_m):
             return True
-        if address not in self._histories and (first_m := self._undated_m.get(address)) is not None:
+        if address not in histories and (first_m := self._undated_m.get(address)) is not None:
             first = Reading(self._neighbours.address, address, reading.first_s - self._model.round_s, first_m)
-            self._histories[address] = History(self._model, first)
-        if history := self._histories.get(address):
+            histories[address] = History(self._model, first)
+        if history := histories.get(address):
             return history.take(reading)
-        self._histories[address] = History(self._model, reading)
+        histories[address] = History(self._model, reading)
         return True
 
-    def _stretching(self, offsets: dict[int, complex], least: float) -> Iterator[tuple[int, list[np.ndarray]]]:
-        """For the latest rates and the trends, if any is fast: how many grow; addresses, offsets, rates, errors."""
-        spans: tuple[list, list] = [], []
-        for address, history in self._histories.items():
-            for links, (rate, sigma) in zip(spans, history.rates(), strict=False):
-                if address in offsets:
-                    links.append((address, offsets[address], rate, math.hypot(sigma, least / 10)))
-        for links in spans:
-            if fast := [rate for _, _, rate, sigma in links if abs(rate) > max(least / 2, LINK_SIGMAS * sigma)]:
-                yield sum(rate > 0 for rate in fast), list(map(np.array, zip(*links, strict=True)))
-
-    def _widening(self, offsets: dict[int, complex], least: float, is_warned: bool) -> dict[int, float]:
+    def _widening(self, view: View, offsets: dict[int, complex], least: float, is_warned: bool) -> dict[int, float]:
         """The links across a crack that widens now, each with the shortest range that it has had."""
         across: list[int] = []
-        for fast, (addresses, bearings, rates, sigmas) in self._stretching(offsets, least):
+        for fast, (addresses, bearings, rates, sigmas) in stretching(view, offsets, least):
             found = np.zeros(len(rates), bool)
             if fast >= FEWEST_ACROSS and len(rates) >= FEWEST_LINKS:
                 found |= crack(bearings, rates, sigmas, least)
@@ -334,7 +323,7 @@ class CrackWatch:
                 found |= one_sided(bearings, rates, sigmas, least)
             if found.any() and is_sharp(bearings, rates, sigmas, least, SHARP_WARNED if is_warned else SHARP_ALONE):
                 across += addresses[found].tolist()
-        return {address: self._histories[address].least_m for address in across}
+        return {address: view[address][1] for address in across}
 
     def _breaking(self, offsets: dict[int, complex], least: float, is_warned: bool) -> dict[int, int]:
         """A rate that no ice could have hides a step, which the replanting of one end may have made.
@@ -343,7 +332,7 @@ class CrackWatch:
         Where a known crack mostly slips, every link across a stretch of it may shrink.
         """
         suspected: dict[int, int] = {}
-        for _, (addresses, bearings, rates, sigmas) in self._stretching(offsets, least):
+        for _, (addresses, bearings, rates, sigmas) in stretching(view_of(self._histories), offsets, least):
             if (np.abs(rates) - LINK_SIGMAS * sigmas > 2 * self._model.bound_m_per_s).any():
                 continue
             stretched, changed = beyond_the_bank(bearings, rates, sigmas, least)
@@ -369,11 +358,10 @@ class CrackWatch:
         except DiskError:  # the ledger reports a failing disk
             return found
         past = sorted((each for each in entries if not each.is_copy(own)), key=lambda each: each.reading.t_s)
-        self._histories, self.has_past = {}, False
-        for _, batch in groupby(past, lambda each: each.reading.t_s // LOOK_S):
-            for entry in batch:
-                self._add(entry.peer, entry.reading)
-            found = self._widening(offsets, least, False) | found
+        self._histories, views = self._replay.run(past, self._undated_m, self._add)
+        self.has_past = False
+        for view in views:
+            found = self._widening(view, offsets, least, False) | found
         return found
 
     def _is_back(self, address: int, from_m: float) -> bool:

@@ -19,6 +19,8 @@ MOST_STEPS = 16
 BASE_RESULTS = 20  # their mean is the range from which a link's whole growth is counted
 _UNSETTLED = 3  # the newest readings, among which one from the other end may yet arrive
 
+Rate = tuple[float, float]  # in metres a second, with its error
+
 
 class Step(NamedTuple):
     """The range left its trend, at some time between the two."""
@@ -61,6 +63,12 @@ class _Trend:
         self.newest_s = -math.inf
         self.base: tuple[float, float] | None = None  # the time and range at which it began, which it does not forget
 
+    def copy(self) -> "_Trend":
+        twin = _Trend()
+        twin.count, twin.mean_s, twin.mean_m, twin.spread = self.count, self.mean_s, self.mean_m, self.spread
+        twin.moment, twin.newest_s, twin.base = self.moment, self.newest_s, self.base
+        return twin
+
     def take(self, reading: Reading, link: LinkRange, noise_m: float) -> None:
         """Wild readings are left out, and a step begins a new line."""
         kept, self.newest_s = math.exp((self.newest_s - reading.t_s) / MEMORY_S), reading.t_s
@@ -80,11 +88,23 @@ class _Trend:
 
 
 class History:
-    __slots__ = ("_link", "_model", "_readings", "_stepped_m", "_trend", "first_m", "first_s", "least_m", "steps")
+    __slots__ = (
+        "_link",
+        "_model",
+        "_rates",
+        "_readings",
+        "_stepped_m",
+        "_trend",
+        "first_m",
+        "first_s",
+        "least_m",
+        "steps",
+    )
 
     def __init__(self, model: Model, first: Reading) -> None:
         self._model, self._readings, self._trend = model, [first], _Trend()
         self._link: LinkRange | None = None
+        self._rates: list[Rate] | None = None
         self.first_s = first.t_s
         self.first_m = self.least_m = math.inf  # its first sure range, and the shortest that it has surely been
         self.steps: list[Step] = []
@@ -110,7 +130,7 @@ class History:
         readings.append(reading)
         readings.sort(key=lambda each: (each.t_s, each))
         del readings[: -KEPT_READINGS - _UNSETTLED]
-        self._link, self.first_s = None, min(self.first_s, reading.t_s)
+        self._link, self._rates, self.first_s = None, None, min(self.first_s, reading.t_s)
         ranged = [each for each in readings if not each.key]  # one from outside lacks the link's own bias
         for place in range(max(ranged.index(reading) - 1, 1), len(ranged)) if not reading.key else ():
             step = step_between(self._since_step(ranged[:place]), ranged[place:], self._model)
@@ -146,8 +166,20 @@ class History:
         sigma_m = noise_m(self._model) * math.sqrt(1 / BASE_RESULTS + 1 / trend.count + late_s**2 / trend.spread)
         return grown_m / span_s, sigma_m / span_s, span_s
 
-    def rates(self) -> list[tuple[float, float]]:
-        """The latest rate and the trend's, with their errors, as far as there are any."""
+    def rates(self) -> list[Rate]:
+        """The latest rate and the trend's, as far as there are any."""
+        if self._rates is None:
+            self._rates = self._fit_rates()
+        return self._rates
+
+    def copy(self) -> "History":
+        twin = History(self._model, self._readings[0])
+        twin._readings, twin._trend, twin._stepped_m = list(self._readings), self._trend.copy(), self._stepped_m
+        twin._link, twin._rates, twin.steps = self._link, self._rates, self.steps
+        twin.first_s, twin.first_m, twin.least_m = self.first_s, self.first_m, self.least_m
+        return twin
+
+    def _fit_rates(self) -> list[Rate]:
         link, trend, sigma_m = self.link, self._trend, noise_m(self._model)
         for reading in self._readings[-KEPT_READINGS:]:
             if reading.t_s > trend.newest_s:
