@@ -265,7 +265,7 @@ class Timekeeper:
         """Up to the last wake, or to a later time of the timer's. A reading can show that the head start is repaid."""
         budget_s = self.budget_s if timer_s is None else self._budget_from_s + timer_s / (1 + self._drift)
         for bucket in transmitter.buckets:
-            bucket.refill(budget_s)
+            bucket.top_up(budget_s)
         is_repaying = self._budget_from_s and budget_s < WINDOW_S
         if is_repaying and self._is_proven and (by_s := self.now_s - self._ran_s - self._far_s(0.0) - budget_s) > 0:
             self._budget_from_s += by_s

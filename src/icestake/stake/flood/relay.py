@@ -7,6 +7,7 @@ import math
 import struct
 import zlib
 from collections.abc import Callable, Sequence
+from functools import lru_cache
 from typing import Any, NamedTuple
 
 from icestake.stake.core.dice import Dice
@@ -47,6 +48,15 @@ def unpack(seed: int, payload: bytes) -> Urgent | None:
     return Urgent(section, data[_HEAD.size :], round_number)
 
 
+@lru_cache(maxsize=256)
+def _patterns(section: int, serial: int | None) -> tuple[Pattern, ...]:
+    """For the frames of a topic, with any serial but that."""
+    start = MARK + bytes((section,))
+    if serial is None:
+        return (Pattern(0, b"\xff\xff", start),)
+    return tuple([Pattern(0, bytes((255, 255, bit)), start + bytes((~serial & bit,))) for bit in SERIAL_BITS])
+
+
 class Relay:
     """In each wake: `sift`, `hear`, `speak` and `demand`."""
 
@@ -68,15 +78,13 @@ class Relay:
     @property
     def patterns(self) -> tuple[Pattern, ...]:
         """The frames that are worth a wake."""
-        patterns = []
+        patterns: tuple[Pattern, ...] = ()
         for section, (flood, _) in self._topics.items():
-            start = MARK + bytes((section,))
             if flood.topic.is_serial and flood:
-                unheld = ~flood.serial
-                patterns += [Pattern(0, bytes((255, 255, bit)), start + bytes((unheld & bit,))) for bit in SERIAL_BITS]
+                patterns += _patterns(section, flood.serial)
             elif not (self.is_listener and flood.topic.sendings):  # ordinary frames bring it that news soon enough
-                patterns.append(Pattern(0, b"\xff\xff", start))
-        return tuple(patterns)
+                patterns += _patterns(section, None)
+        return patterns
 
     def sift(self, frames: Sequence[Frame], is_wake: bool = True) -> Sequence[Frame]:
         """Keeps its own frames, and returns the rest. Those that it is shown between wakes come again at the next."""

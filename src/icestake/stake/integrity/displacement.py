@@ -104,8 +104,9 @@ class DisplacementMonitor:
 
     @property
     def is_in_doubt(self) -> bool:
-        since_s = self._neighbours.heard_s - OPEN_ROUNDS * self._model.round_s
-        if any(peer.severed_s > since_s for peer in self._neighbours.peers.values()):
+        neighbours = self._neighbours
+        since_s = neighbours.heard_s - OPEN_ROUNDS * self._model.round_s
+        if neighbours.severed_s > since_s and any(peer.severed_s > since_s for peer in neighbours.peers.values()):
             return True
         is_unsure = self._is_open or self._is_stranded or self._refuted_s < math.inf
         return is_unsure or bool(self._withheld) or self._frame.is_wary

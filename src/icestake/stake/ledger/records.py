@@ -10,6 +10,7 @@ import math
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from enum import IntEnum
+from functools import cache, lru_cache
 from typing import NamedTuple
 from weakref import WeakValueDictionary
 
@@ -95,9 +96,7 @@ class Overheard(NamedTuple):
 
     def readings(self) -> list[Reading]:
         """None if it is malformed."""
-        with suppress(ValueError):
-            return _unpack_batch(self.body, self.ends)[1]
-        return []
+        return list(_overheard(self.body, self.ends))
 
 
 class Notice(NamedTuple):
@@ -283,7 +282,20 @@ def _unpack_quote(record: bytes, sender: int, receiver: int, is_thin: bool) -> l
 
 
 def _cargo_of(body: bytes) -> Cargo:
-    return Cargo(packing.Bits(body[:1]).number(1))
+    return _cargo_by(body[:1])
+
+
+@cache
+def _cargo_by(first: bytes) -> Cargo:
+    return Cargo(packing.Bits(first).number(1))
+
+
+@lru_cache(maxsize=256)
+def _overheard(body: bytes, ends: tuple[int, int]) -> tuple[Reading, ...]:
+    """A dozen stakes overhear each batch, and those in one process unpack it once."""
+    with suppress(ValueError):
+        return tuple(_unpack_batch(body, ends)[1])
+    return ()
 
 
 def _unpack_spare(body: bytes) -> list[Reading]:

@@ -76,11 +76,14 @@ class Bucket:
 
     def refill(self, now_s: float) -> int:
         """Returns what is then available."""
+        self.top_up(now_s)
+        return self.available
+
+    def top_up(self, now_s: float) -> None:
         refilled = self._refill_by(now_s)
         if refilled > self._refilled:
             self._pour(refilled - self._refilled, now_s - self._refilled_s, min(self._lead(now_s), self._most))
             self._refilled, self._refilled_s = refilled, now_s
-        return self.available
 
     def spend(self, count: int) -> None:
         """Takes bytes out of what is available."""

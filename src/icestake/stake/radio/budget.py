@@ -70,7 +70,9 @@ class Budget(Bucket):
         return self._shares.limit(priority, self._level)
 
     def spend(self, count: int, priority: Priority = Priority.SURVEY) -> None:
-        if not 0 <= count <= self.limit(priority):
+        if not count:
+            return
+        if not 0 < count <= self.limit(priority):
             raise ValueError(f"cannot spend {count} bytes of the {self.limit(priority)} that {priority.name} may")
         self._shares.charge(priority, count, self._level)
         self._level -= count

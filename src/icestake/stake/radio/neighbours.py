@@ -150,6 +150,7 @@ class Neighbours:
         self._deaf_round = 0
         self.heard_s = self._noted_s = 0.0  # when any peer was last heard; the same as of the wake before
         self.spares_s = -math.inf  # when this stake last promised spare appointments
+        self.severed_s = -math.inf  # no peer's is later
         self._hearing_s = 0.0  # since when there has been no lull
         slow_s = 3600.0 * 2000 / max(model.sheet.radio.budget_bytes_per_hour, 1)  # small budgets speak less often
         self.absent_s = max(ABSENT_ROUNDS * model.round_s, slow_s)
@@ -463,6 +464,7 @@ class Neighbours:
     def sever(self, peer: Peer, link: LinkRange) -> None:
         """The link may have any length, until it is ranged again."""
         peer.severed_s, self.table[peer.slot, MODES] = self.heard_s, 0.0
+        self.severed_s = max(self.severed_s, peer.severed_s)
         self._set_range(peer, link)
 
     def is_parted(self, peer: Peer) -> bool:

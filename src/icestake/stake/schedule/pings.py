@@ -22,6 +22,9 @@ class Pings:
 
     def choose(self, wanted: Sequence[int], is_ready: Callable[[int], bool] | None) -> list[int]:
         """The addresses to range in a full wake. Their exchanges are paid for."""
+        if not wanted:
+            self.asked = []
+            return []
         ready = [each for each in wanted if not is_ready or is_ready(each)]
         return self._ask([each for each in ready for _ in range(WAKE_TRIES)], SPARE_SHARE * self._budget.available)
 
@@ -34,6 +37,8 @@ class Pings:
 
     def take(self, ranges_m: Sequence[float | None]) -> list[tuple[int, int]]:
         """Takes one result for each try. Returns each address with its failures, or with 0 if it has answered."""
+        if not (self.asked or ranges_m):
+            return []
         asked, self.asked = groupby(zip(self.asked, ranges_m, strict=True), lambda pair: pair[0]), []
         failures = [(address, [range_m is None for _, range_m in tries]) for address, tries in asked]
         return [(address, len(each) * all(each)) for address, each in failures]

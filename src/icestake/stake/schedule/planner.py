@@ -66,18 +66,20 @@ class Planner:
     def is_brief(self, timer_s: float, frames: Sequence[Frame]) -> bool:
         """A meeting that would put the survey's own wake off is shared with it, if the neighbours listen then."""
         plan, timetable, notice_s = self._plan, self.timetable, NOTICE_ROUNDS * self._round_s
-        is_met = timer_s >= self._meeting_s - PUNCTUAL_S or _fits(frames, self.tick_on)
         if timetable and timetable.is_appointment(timer_s):
-            self.has_services, self.peer = is_met, timetable.appointed
+            self.has_services, self.peer = self._is_met(timer_s, frames), timetable.appointed
             return True
         self.has_services, self.peer = True, -1
-        if not (plan and is_met) or self.sprint.is_on:
+        if not plan or self.sprint.is_on or not self._is_met(timer_s, frames):
             return False
         due_s = timetable.planned_s if timetable else plan.wake_s
         if timetable and not timetable.is_heard(timer_s):
             return timer_s < due_s - PUNCTUAL_S
         is_roused = timer_s >= self._began_s + self._round_s - notice_s and _fits(frames, plan.wake_on)
         return timer_s < due_s - notice_s and not is_roused
+
+    def _is_met(self, timer_s: float, frames: Sequence[Frame]) -> bool:
+        return timer_s >= self._meeting_s - PUNCTUAL_S or _fits(frames, self.tick_on)
 
     def begin(self, now_s: float, timer_s: float, rounds: int) -> None:
         """Begins a wake so many rounds after the last full one. A brief one counts none."""
@@ -116,13 +118,13 @@ class Planner:
         if not plan or self.sprint.is_on:
             return plan
         is_movable = not self.is_on_battery and self._meeting_s < plan.wake_s + notice_s
-        sleep = plan._replace(wake_s=self._meeting_s if is_movable else min(plan.wake_s, self._meeting_s))
+        wake_s = self._meeting_s if is_movable else min(plan.wake_s, self._meeting_s)
+        listen, tick_s, period_s = plan.listen, plan.tick_s, plan.period_s
         if ticks := agenda.ticks:
-            tick_s = ticks.next_s(agenda.mesh_s, SHORT_BYTES, self._dice.roll()) - lead_s
-            sleep = sleep._replace(tick_s=tick_s, period_s=ticks.period_s)
+            tick_s, period_s = ticks.next_s(agenda.mesh_s, SHORT_BYTES, self._dice.roll()) - lead_s, ticks.period_s
         for each in agenda.meetings.values() if self.is_on_battery else ():
-            sleep = sleep._replace(listen=_with(sleep.listen, each.listen, lead_s))
-        return sleep._replace(tick_on=self.tick_on)
+            listen = _with(listen, each.listen, lead_s)
+        return Sleep(wake_s, listen, plan.answer, plan.wake_on, plan.rouse_s, self.tick_on, tick_s, period_s)
 
     def _surveys_sleep(
         self, timer_s: float, has_spoken: bool, around: Surroundings, held: Sequence[Frame]
@@ -148,7 +150,12 @@ class Planner:
 
 
 def _fits(frames: Sequence[Frame], patterns: Sequence[Pattern]) -> bool:
-    return any(pattern.fits(payload) for _, payload in frames for pattern in patterns)
+    """Most frames are of another kind than any pattern's, which their first byte shows."""
+    if not (frames and patterns):
+        return False
+    kinds = {(0, 0) if each.offset or not each.mask else (each.mask[0], each.value[0]) for each in patterns}
+    alike = [payload for mask, value in kinds for _, payload in frames if not payload or payload[0] & mask == value]
+    return any(pattern.fits(payload) for payload in alike for pattern in patterns)
 
 
 def _with(windows: tuple[Window, ...] | None, more: Sequence[Window], lead_s: float) -> tuple[Window, ...] | None:
