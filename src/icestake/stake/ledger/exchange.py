@@ -207,7 +207,7 @@ class Exchange:
             self._ask(self.outbox.link(peer), entries, is_reply=False)
 
     def take_cursor(self, peer: int, theirs: Cursor, now_s: float) -> None:
-        log, shared = self.book.log(peer), self._shared_log(peer)
+        shared = list(filter(self._may_share, log := self.book.log(peer)))
         lacking = cursor.lacking([entry.reading for entry in log], theirs.length, theirs.total)
         if lacking is None and len(shared) < len(log):
             lacking = cursor.lacking([entry.reading for entry in shared], theirs.length, theirs.total)
