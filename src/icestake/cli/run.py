@@ -27,7 +27,7 @@ if TYPE_CHECKING:
     type=click.FloatRange(0, math.inf, min_open=True, max_open=True),
     help="Simulated seconds per wall second, with processes.  [default: the fastest that the machine can hold]",
 )
-@click.option("--workers", type=click.IntRange(1), help="Processes of the sim engine.  [default: up to three a core]")
+@click.option("--workers", type=click.IntRange(1), help="Processes of the sim engine.  [default: up to four a core]")
 @click.option("--seed", type=int, help="Replaces the scenario's seed. It also draws a built-in scenario's layout.")
 @click.option("--resume", is_flag=True, help="Go on with the run in --out, if it was stopped or killed.")
 def command(

@@ -15,9 +15,9 @@ import pyarrow.parquet as pq
 import pytest
 
 from icestake.engines import backhaul
-from icestake.engines.sim import USAGE_FILE, run_sim
+from icestake.engines.sim import USAGE_FILE, checkpoints, run_sim
 from icestake.engines.sim.post import Post
-from icestake.engines.sim.run import default_workers
+from icestake.engines.sim.run import default_workers, share_out
 from icestake.engines.sim.workers import WorkerError, Workers
 from icestake.errors import UserError
 from icestake.stake.ledger.disk import Changes
@@ -79,11 +79,24 @@ def test_workers_that_wait_only_for_their_neighbours_give_the_same_record(tmp_pa
 
 
 @pytest.mark.parametrize(
-    ("cores", "stakes", "workers"), [(32, 50, 1), (32, 1000, 10), (32, 12_000, 32), (32, 20_000, 96), (1, 20_000, 1)]
+    ("cores", "stakes", "workers"), [(32, 50, 1), (32, 1000, 10), (32, 9000, 32), (32, 20_000, 128), (1, 20_000, 1)]
 )
 def test_only_a_large_survey_has_more_workers_than_cores(monkeypatch, cores, stakes, workers):
     monkeypatch.setattr("icestake.engines.sim.run.cores", lambda: cores)
     assert default_workers(stakes) == workers
+
+
+def test_workers_that_share_cores_get_one_region_each_and_keep_it_on_another_machine(tmp_path, monkeypatch):
+    stakes = [{"x": 5 * row, "y": 7 * (row % 5)} for row in range(400)]
+    scenario = make(tmp_path, stakes, DEFAULTS, duration_s=120, handheld=[{"id": "team", "x": 0, "y": 0}])
+    assert list(owners := share_out(scenario, 4, 2)) == sorted(owners) != list(share_out(scenario, 4, 4))
+    dealt = []
+    monkeypatch.setattr(Workers, "__init__", lambda _, job, *rest: dealt.append(list(job.owners)) or 1 / 0)
+    for cores in (2, 4):
+        monkeypatch.setattr(checkpoints, "cores", partial(int, cores))
+        with pytest.raises(ZeroDivisionError):
+            run_sim(scenario, tmp_path / "run", 4, make_stake=Diarist, resume=True)
+    assert dealt == [list(owners)] * 2
 
 
 def test_a_worker_does_not_take_its_next_order_for_the_death_of_its_parent(monkeypatch):

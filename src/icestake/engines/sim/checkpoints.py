@@ -16,6 +16,7 @@ from pathlib import Path
 
 from pydantic import BaseModel, ValidationError
 
+from icestake.cores import cores
 from icestake.errors import UserError
 from icestake.files import make_folder, sync_folder, write_whole
 from icestake.own_key import key_path, signature
@@ -35,6 +36,7 @@ _LIBRARIES = "numpy", "numba", "scipy", "cloudpickle"  # whose objects or roundi
 class Checkpoint(BaseModel):
     code: dict[str, str]
     workers: int
+    cores: int = 1  # when the run began, which decided how its stakes were shared out
     step: int = 0  # the first that is yet to run
     wall_s: float = 0.0
     states: list[str] = []  # the digest of each worker's file. There are none before the first step
@@ -55,7 +57,7 @@ def digest_of(path: Path) -> str:
 
 
 def first_checkpoint(workers: int) -> Checkpoint:
-    return Checkpoint(code=_code(), workers=workers)
+    return Checkpoint(code=_code(), workers=workers, cores=cores())
 
 
 def has_checkpoint(out: Path) -> bool:

@@ -3,6 +3,7 @@
 import gc
 import json
 import logging
+import math
 import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
@@ -37,7 +38,7 @@ log = logging.getLogger(__name__)
 CHECKPOINT_S = 300.0  # of wall time, which is the most work that a kill can cost
 _ORPHANS_S = 30.0
 _MIN_STAKES_PER_WORKER = 100
-_MOST_WORKERS_A_CORE, _STAKES_PER_SPARE_WORKER = 3, 200  # see journal/engines/the-sims-workers-waited.md
+_MOST_WORKERS_A_CORE, _STAKES_PER_SPARE_WORKER = 4, 150  # see journal/engines/the-sims-workers-waited.md
 _OWN_WORK_NEIGHBOURS = 80  # a wake costs about as much as this many neighbours add to it
 _BOOKED_M = 600.0  # round a handheld that stands. A team that drives keeps its stakes awake only for minutes
 _STAKE_BYTES, _WORKER_BYTES = 60 << 10, 40 * MIB
@@ -86,7 +87,7 @@ def run_sim(
         is_real, make_stake = not make_stake, make_stake or _real_stake()
         twin = twin_for(stakes * (scenario.rounds - start.step // SLOTS), start.workers) if is_real else None
         ids = dict(zip(scenario.addresses.tolist(), scenario.stakes.ids, strict=True))
-        job = Job(scenario, out, share_out(scenario, start.workers), ids, frozenset(without), make_stake)
+        job = Job(scenario, out, share_out(scenario, start.workers, start.cores), ids, frozenset(without), make_stake)
         with sole_use(out), _lazy_collector(), held_stops() as stops:
             if is_begun:
                 checkpoints.roll_back(out, start)
@@ -186,17 +187,20 @@ def _commit(out: Path, checkpoint: Checkpoint) -> None:
     checkpoints.tidy(out)
 
 
-def share_out(scenario: Scenario, workers: int) -> np.ndarray:
+def share_out(scenario: Scenario, workers: int, core_count: float = math.inf) -> np.ndarray:
     """A worker soon waits for a slower one, so each gets a compact and equal part of every slot's work.
 
     Stakes near a handheld stay awake while the others sleep, so they are shared out by themselves.
+    With several workers to a core, waiting costs nothing. Then each gets one region, which has the fewest neighbours.
     """
-    owners = np.zeros(len(scenario.stakes), np.int64)
+    work = _OWN_WORK_NEIGHBOURS + neighbour_counts(scenario)
+    if 2 * core_count <= workers <= len(work) / _MIN_STAKES_PER_WORKER:
+        return place(scenario, workers, None, work)
+    owners = np.zeros(len(work), np.int64)
     is_near = np.zeros(len(owners), bool)
     for handheld in scenario.handhelds:
         is_near |= np.hypot(*(scenario.ice.xy - (handheld.x, handheld.y)).T) < _BOOKED_M
     kinds = slots(stake_keys(scenario.seed, scenario.addresses)) + SLOTS * is_near
-    work = _OWN_WORK_NEIGHBOURS + neighbour_counts(scenario)
     for kind in np.unique(kinds):
         rows = np.flatnonzero(kinds == kind)
         owners[rows] = place(scenario, workers, rows, work[rows])
