@@ -65,6 +65,13 @@ def test_a_stake_without_room_for_spares_needs_a_collection(troubled):
     assert "NEEDED: 1 have no room for spare copies" in ask(troubled)
 
 
+@pytest.mark.parametrize("count", [0, 3])
+def test_a_host_whose_stakes_disks_fail_is_named(tmp_path, count):
+    (run,) = Planted(tmp_path, health={"failing_disks": count}).write()
+    assert ask(run, "--json")["hosts_with_failing_disks"] == [0] * bool(count)
+    assert ("Host 0 cannot use its stakes' disks" in ask(run)) == bool(count)
+
+
 def test_of_a_long_record_only_the_end_is_read(troubled, monkeypatch):
     monkeypatch.setattr(status, "MOST_STAKE_ROUNDS", 300)
     found = ask(troubled, "--json")

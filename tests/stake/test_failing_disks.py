@@ -5,13 +5,14 @@ import pytest
 import icestake
 from icestake.engines.sim import run_sim
 from icestake.field.status import describe, read_status
-from icestake.stake.ledger.disk import DiskError
+from icestake.stake.ledger.disk import DiskDamagedError, DiskError
 from icestake.stake.ports import StakeConfig, address
 from icestake.stake.stake import Stake
 from icestake.storage.memory import MemoryDisk
 from icestake.world.scenario import load_scenario
 from tests.office.surveys import gap, grid, route
-from tests.stake.net import BOX, ROUND_S, SHEET
+from tests.stake.net import BOX, ROUND_S, SHEET, Net
+from tests.stake.net import grid as square
 
 FULL_S, GAP_S, END_S = 3600, 5400, 7800
 CONFIG = StakeConfig("a", 0.0, BOX, ROUND_S, SHEET)
@@ -80,3 +81,20 @@ def test_a_doubt_that_cannot_be_read_at_boot_counts_as_a_hole(slot):
     assert not Stake(CONFIG, disk, 100.0).life.notes
     assert any("doubts" in each for each in Stake(CONFIG, Card(disk, unreadable=[slot]), 200.0).life.notes)
     assert any("doubts" in each for each in Stake(CONFIG, disk, 300.0).life.notes)
+
+
+def test_a_disk_that_is_set_aside_while_its_stake_runs_counts_as_wiped():
+    def fail_once(*_):
+        del card.log
+        raise DiskDamagedError("a reading fails its checksum")
+
+    net = Net(square(3), gps=("0,0", "0,2", "2,0"))
+    net.disks["1,1"] = card = Card(MemoryDisk("1,1"))
+    del net.stakes["1,1"]
+    net.boot("1,1")
+    assert not net.run(20).stakes["1,1"].wipes_s
+    card.log = fail_once
+    net.boot("0,1")  # so that its log is read
+    (wiped_s,) = net.run(5).stakes["1,1"].wipes_s
+    net.boot("1,1")
+    assert net.stakes["1,1"].wipes_s == (wiped_s,)

@@ -103,6 +103,7 @@ class Incarnation:
             newest = ledger.recall(1)
             note_hole(disk, newest[-1].t_s if newest else 0.0, now_s)
             is_blank |= not newest
+        disk.was_set_aside &= not is_blank  # which is a wipe already
         wipe = now_s, is_blank, past.is_new
         known = self._failure_detector.unheard, move is not None, *wipe, anchors.frame.joined_lists
         self._mapper = Mapper(neighbours, alarms, budget, disk, model, seed, "map" not in without, *known)
@@ -212,8 +213,7 @@ class Incarnation:
         self._take_readings(*self._books.take_said(now_s))
         self._alarms.set(self._address, "moved", self.displacement.alarm.stands(now_s))
         self._alarms.set(self._address, "spares", self.ledger.is_short_of_room)
-        self._disk.catch_up()
-        self._alarms.set(self._address, "disk", self._disk.is_behind or self.ledger.is_failing)
+        self._review_disk(now_s)
         output = self._books.report(Output(payloads, estimate, [], self.notes, self._alarms.take()))
         self._speaker.demand(self.locator.censor.settled)
         self.ledger.admission.is_busy = not self.locator.censor.settled
@@ -221,6 +221,14 @@ class Incarnation:
         self.notes = []
         self._rest(now_s, estimate)
         return output._replace(payloads=payloads, estimate=self._clock.vouch(estimate))
+
+    def _review_disk(self, now_s: float) -> None:
+        disk = self._disk
+        if disk.was_set_aside:
+            disk.was_set_aside = False
+            self._mapper.note_wipe(now_s)
+        disk.catch_up()
+        self._alarms.set(self._address, "disk", disk.is_behind or self.ledger.is_failing)
 
     def _rest(self, now_s: float, estimate: Estimate) -> None:
         """Ends a wake in which the survey ran, with what it wants of the next."""

@@ -85,6 +85,9 @@ class Mapper:
     def has_unknown_past(self) -> bool:
         return self._amnesia.has_unknown_past
 
+    def note_wipe(self, now_s: float) -> None:
+        self._amnesia.note_wipe(now_s)
+
     def wipes_s(self, now_s: float) -> tuple[float, ...]:
         return self._amnesia.wipes_s(now_s)
 

@@ -16,6 +16,7 @@ class PatientDisk:
     def __init__(self, disk: Disk) -> None:
         self._disk = disk
         self._owed: dict[str, bytes] = {}
+        self.was_set_aside = False  # since that was last acted on
 
     @property
     def is_behind(self) -> bool:
@@ -71,3 +72,4 @@ class PatientDisk:
 
     def set_aside(self) -> None:
         self._disk.set_aside()
+        self.was_set_aside = True

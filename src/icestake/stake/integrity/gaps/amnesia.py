@@ -78,6 +78,12 @@ class Amnesia:
         if holes or is_new:
             self._keep(holes)
 
+    def note_wipe(self, now_s: float) -> None:
+        """The disk was damaged, and may have lost any link's past. It may also have lost the earlier holes."""
+        self._whole_s, self.reminded_until_s = now_s, now_s + NEW_DISK_S
+        self._first_s = {each: min(self._logged_s(each), now_s) for each in self._first_s}
+        self._keep([*(each.hole for each in self._doubts), Hole(_NEVER, now_s, now_s)])
+
     def take(self, readings: Iterable[Reading]) -> None:
         if not self._doubts:
             return
