@@ -30,6 +30,7 @@ SWITCH = "ICESTAKE_COMPILE"  # "always" or "never", in the environment
 _SAVED_S, _LOAD_S = 0.001, 5.0  # of CPU: in each stake-round, and what is worth the trouble of loading
 _SERIAL_S, _PARALLEL_S = 60.0, 200.0  # of CPU, in a build
 _KEPT_BUILDS = 4
+_LIBRARIES = "mypy", "numba", "numpy", "scipy", "shapely"  # the compiler, and those that the stake imports
 REPORT_FILE, _SEAL_FILE = "last-build.log", "seal"
 
 
@@ -62,7 +63,7 @@ def cache_folder() -> Path:
 
 
 def _digest() -> str:
-    tools = version("mypy"), sysconfig.get_config_var("EXT_SUFFIX"), sys.version, platform.libc_ver()
+    tools = list(map(version, _LIBRARIES)), sysconfig.get_config_var("EXT_SUFFIX"), sys.version, platform.libc_ver()
     sources = _digest_of(SOURCE, "*.py"), _digest_of(Path(__file__).parent, "*.py")
     return hashlib.sha256(repr((tools, sources)).encode()).hexdigest()[:24]
 
@@ -98,7 +99,7 @@ def _build(folder: Path) -> None:
             shutil.rmtree(each, ignore_errors=True)
         draft.mkdir()
         with (report := cache / REPORT_FILE).open("w") as output:
-            command = [sys.executable, "-m", "icestake.engines.sim.twin.compiler"]
+            command = [sys.executable, "-c", "from icestake.engines.sim.twin.compiler import main; main()"]
             own = os.environ | {"PYTHONPATH": str(SOURCE.parents[1])}
             done = subprocess.run(command, cwd=draft, env=own, stdout=output, stderr=output, pass_fds=[lock.fileno()])
         if done.returncode or folder.name != _digest():

@@ -94,7 +94,3 @@ def _try_out() -> None:
         plain, twin = ((each.listen(now_s, frames, []), each.speak(ranges_m)) for each in stakes)
         if plain != twin:
             sys.exit(f"the twin gave {twin}\nwhere the stake gave {plain}")
-
-
-if __name__ == "__main__":
-    main()

@@ -41,13 +41,14 @@ PAUSES = (  # a wake lets the others catch up as it enters these, which are in t
     "LinkWatch.upcoming",
 )
 _HEAD = f"""
-from typing import Final as _Final, Self as _Self
+from typing import Final as _Final, Self as _Self, cast as _cast
 from mypy_extensions import mypyc_attr as _mypyc_attr
-from {TWIN}.support import lazily as _lazily, pause as _pause
+from {TWIN}.support import NEW_TUPLE as _NEW_TUPLE, lazily as _lazily, pause as _pause
 """
 _NEW = "def __new__(cls, *_: object, **__: object) -> _Self: return super().__new__(cls)"
 _STOP_EARLY = {"any", "all", "next"}  # mypyc makes a loop of these that stops as Python does
 _GENERIC = {"abs", "get", "max", "median", "min", "next", "pop", "prod", "setdefault", "sum"}
+_LITERAL = bool, int, float, str, bytes, type(None)
 _TAKE_ALL = {"bytes", "dict", "frozenset", "list", "max", "min", "set", "sorted", "sum", "tuple", "Counter", "median"}
 
 
@@ -65,10 +66,10 @@ def modules() -> Iterator[tuple[Path, str]]:
 
 def rewritten(text: str, name: str) -> str:
     tree = ast.parse(text)
-    tree = _Forms().visit(tree)
+    values = vars(importlib.import_module(f"{PLAIN}.{name}"))
+    tree = _Tuples(values).visit(_Forms().visit(tree))
     if any(map(_is_kernel, tree.body)):  # Numba reads a kernel's bytecode, and knows a named tuple by its class
         tree.body = [_borrowed(each, name) for each in tree.body]
-    values = vars(importlib.import_module(f"{PLAIN}.{name}"))
     tree.body = [*ast.parse(_HEAD).body, *(each for node in tree.body for each in _final(node, values))]
     return ast.unparse(ast.fix_missing_locations(tree))
 
@@ -153,6 +154,26 @@ class _Forms(ast.NodeTransformer):
         results = ast.unparse(self.visit(ast.ListComp(inner, [one])))
         call = f"_lazily({ast.unparse(self.visit(first.iter))}, lambda {item}: {results})"
         return _expression(f"_lazily({call}, lambda each: each)" if rest else call)
+
+
+class _Tuples(ast.NodeTransformer):
+    """A named tuple's own constructor is a function that the interpreter would have to run."""
+
+    def __init__(self, values: dict[str, Any]) -> None:
+        self._values = values
+
+    def visit_Call(self, node: ast.Call) -> ast.expr:
+        self.generic_visit(node)
+        kind = self._values.get(name := ast.unparse(node.func)) if isinstance(node.func, ast.Name) else None
+        if not hasattr(kind, "_field_defaults") or any(isinstance(each, ast.Starred) for each in node.args):
+            return node
+        fields, defaults = kind._fields[len(node.args) :], kind._field_defaults
+        given = {each.arg: each.value for each in node.keywords}
+        known = {each: ast.Constant(value) for each, value in defaults.items() if type(value) in _LITERAL} | given
+        if [*given] != [each for each in fields if each in given] or not known.keys() >= {*fields}:
+            return node
+        items = ast.Tuple([*node.args, *(known[each] for each in fields)])
+        return _expression(f"_cast({name}, _NEW_TUPLE({name}, {ast.unparse(items)}))")
 
 
 def _apart(operand: ast.expr) -> ast.expr:

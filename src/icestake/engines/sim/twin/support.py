@@ -6,6 +6,7 @@ from typing import Final, TypeVar
 
 _T = TypeVar("_T")
 _U = TypeVar("_U")
+NEW_TUPLE: Final[Callable[..., object]] = tuple.__new__
 PAUSES: Final[list[Callable[[int], object]]] = []  # `Lockstep` puts one here while wakes run together
 
 
