@@ -100,7 +100,7 @@ def _build(folder: Path) -> None:
         draft.mkdir()
         with (report := cache / REPORT_FILE).open("w") as output:
             command = [sys.executable, "-c", "from icestake.engines.sim.twin.compiler import main; main()"]
-            own = os.environ | {"PYTHONPATH": str(SOURCE.parents[1])}
+            own = os.environ | {"PYTHONPATH": os.pathsep.join(map(os.path.abspath, sys.path))}
             done = subprocess.run(command, cwd=draft, env=own, stdout=output, stderr=output, pass_fds=[lock.fileno()])
         if done.returncode or folder.name != _digest():
             shutil.rmtree(draft)

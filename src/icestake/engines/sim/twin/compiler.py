@@ -25,7 +25,7 @@ _UNITS, _UNIT_BYTES = 32, 600 * MIB  # each reads a header of some megabytes, an
 _MYPY_INI = f"""
 [mypy]
 cache_dir = {os.devnull}
-mypy_path = {SOURCE.parents[1]}
+mypy_path = build/source
 ignore_missing_imports = True
 follow_imports = silent
 disable_error_code = var-annotated
@@ -55,6 +55,8 @@ def _translated() -> list[Any]:
     """The sources in C of one library, and then those of a shim for each module."""
     from mypyc.build import mypycify
 
+    Path("build/source").mkdir(parents=True)
+    Path("build/source/icestake").symlink_to(SOURCE.parent)  # mypy would refuse a path to site-packages
     Path("mypy.ini").write_text(_MYPY_INI)
     paths = [str(each) for each in sorted(Path(TWIN).rglob("*.py")) if each.stem != "__init__"]
     return mypycify(["--config-file=mypy.ini", *paths], multi_file=True, group_name=TWIN)

@@ -164,7 +164,7 @@ class _Tuples(ast.NodeTransformer):
 
     def visit_Call(self, node: ast.Call) -> ast.expr:
         self.generic_visit(node)
-        kind = self._values.get(name := ast.unparse(node.func)) if isinstance(node.func, ast.Name) else None
+        kind: Any = self._values.get(name := ast.unparse(node.func))
         if not hasattr(kind, "_field_defaults") or any(isinstance(each, ast.Starred) for each in node.args):
             return node
         fields, defaults = kind._fields[len(node.args) :], kind._field_defaults
