@@ -295,3 +295,19 @@ def test_a_successor_that_is_slow_to_load_keeps_its_place_and_a_dead_one_does_no
         spares[0].resumes_s = world.wire.now_s + loading_s
         world.run(70)
         assert world.takeovers == 1 and world.members[5] is spares[successor]
+
+
+def test_no_spare_ousts_the_keepers_of_a_wiped_host_that_has_restarted():
+    with simulation(1, 8, spares=2) as world:
+        world.run(4)
+        world.has_clients, wiped = False, world.members[1]
+        for keeper in wiped.host.mirror.usual_keepers():
+            world.members[keeper].resumes_s = math.inf
+        wiped.kill(0)
+        wiped.disk.wipe()
+        world.run(20)
+        wiped.host.keys._votes.note_caught_up()  # from other machines than its keepers
+        wiped.kill(0)
+        world.run(35)
+        assert wiped.host.keys.had_own_disk and all(each.is_spare for each in world.spares)
+        world.settle()

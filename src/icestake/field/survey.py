@@ -99,6 +99,7 @@ class Survey:
         self._also_xy = np.empty((0, 2)) if also_xy is None else also_xy
         is_idle = all(map(is_abandoned, runs))
         now_s, run = time.time(), open_run(runs, tables=("estimates", "acks", "alarms"), current=("acks", "alarms"))
+        run.record.add_inherited()
         scenario = run.scenario
         self.runs = list(runs)
         source = Path(read_run(runs[0]).get("scenario", "scenario"))

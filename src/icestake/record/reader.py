@@ -18,6 +18,7 @@ import pyarrow.compute as pc
 from icestake.errors import UserError
 from icestake.record.causes import CAUSES
 from icestake.record.estimates import Estimates
+from icestake.record.inherited import inherited_parts
 from icestake.record.journal import journals, replay
 from icestake.record.office_parts import LATER_COLUMNS, LIST_FILE
 from icestake.record.pulse import Pulse
@@ -99,6 +100,13 @@ class Record:
                         _keep_fullest(sources, path.stem, part)
                     else:  # an office or another program may use one name in every folder
                         sources.setdefault((path.stem, _digest(part) if len(self.runs) > 1 else b""), part)
+
+    def add_inherited(self) -> None:
+        """From now on the estimates include the few that successors have of lost machines."""
+        if parts := {("inherited", path.name): _Part(path) for run in self.runs for path in inherited_parts(run)}:
+            self._sources["estimates"].update(parts.items())
+            self._parts.pop("estimates", None)
+            self._chunks.pop("estimates", None)
 
     def office_rows(self, table: str, stem: str, schema: pa.Schema) -> Iterator[pa.Table]:
         """The parts whose names begin so, with columns that only an office has."""

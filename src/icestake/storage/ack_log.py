@@ -61,6 +61,10 @@ class Sign(IntEnum):
     DRAWN = 8  # a stake's row, the watt-hours that its battery has given, and as text its whole account
     USED = 9  # the place of a field log's row that has been handed out
     UPGRADED = 10  # when the host first ran under a release that ends a measured reading's id with its range
+    # A digest of a text, the number of a piece of it, and as text the count of its pieces and that piece:
+    ALARM = 11
+    PLACE = 12
+    HAZARD = 13
 
 
 def sign(kind: Sign, t_s: float, subject: int = 0, value: float = 0.0, text: str = "") -> Ack:
@@ -245,6 +249,16 @@ class AckLog:
         A gap is an empty lot.
         """
         stop = self.size if stop is None else min(stop, self.size)
+        for end, entries in self._lots(start, stop, lot_bytes, only_keyed):
+            yield end, [ack for ack in entries if not is_note(ack)]
+
+    def signs(self, only_worded: bool = False) -> Iterator[Ack]:
+        """Reading only those with a text saves decoding the measured readings."""
+        return (
+            ack for _, entries in self._lots(0, self.size, _CHUNK_BYTES, only_worded) for ack in entries if is_note(ack)
+        )
+
+    def _lots(self, start: int, stop: int, lot_bytes: int, only_keyed: bool) -> Iterator[tuple[int, list[Ack]]]:
         while start < stop:
             data = self._mended(min(lot_bytes, stop - start), start)
             ends = [0, *entry_ends(data)]
@@ -253,7 +267,7 @@ class AckLog:
             spans = (
                 each for each in pairwise(ends) if not only_keyed or 0 < data[each[0] + _LENGTH_AT] < _NORMAL_POINT
             )
-            yield (start := end), without_notes((last, _entry(data, first, last)) for first, last in spans)
+            yield (start := end), [_entry(data, first, last) for first, last in spans]
 
     def close(self) -> None:
         os.close(self._fd)

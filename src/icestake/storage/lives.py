@@ -22,6 +22,8 @@ from icestake.storage.releases import Name
 # No host acknowledges a reading or grants a key for so long after the start, by the wall clock. So one that is launched
 # by then has lost nothing, even on an empty disk. It is half of the least time that `submit` waits by default.
 LAUNCH_GRACE_S = 10.0
+# These signs do not tell how far a life had come.
+_UNDATED = Sign.KNOWN, Sign.DRAWN, Sign.USED, Sign.UPGRADED, Sign.ALARM, Sign.PLACE, Sign.HAZARD
 
 
 @dataclass
@@ -41,7 +43,7 @@ class LoggedLife:
 
     def take(self, end: int, entry: Ack) -> None:
         subject, kind, value = entry.reading[:3]
-        if kind in (Sign.KNOWN, Sign.DRAWN, Sign.USED, Sign.UPGRADED):  # these do not tell how far it had come
+        if kind in _UNDATED:
             return
         self.first_s, self.last_s = min(self.first_s, entry.t_s), max(self.last_s, entry.t_s)
         self.signed_bytes = max(self.signed_bytes, end)

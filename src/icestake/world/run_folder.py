@@ -27,6 +27,7 @@ INSPECTIONS_FOLDER, HAZARDS_FOLDER, REGISTER_FOLDER = "inspections", "hazards", 
 CHECKPOINT_FOLDER = "checkpoint"
 CHECKPOINT_MANIFEST = "manifest.json"
 KEPT_FOLDER = "kept"
+INHERITED_FOLDER = "inherited"
 _GROUND = ("outline.", "elevation.")
 _MANIFEST = f"{CHECKPOINT_FOLDER}/{CHECKPOINT_MANIFEST}"
 _PARTS = (RUN_FILE, SCENARIO_FOLDER, "estimates", "traffic", "acks", "faults", "disks", "collected", "journal")
@@ -44,6 +45,7 @@ _OWN = (
     REGISTER_FOLDER,
     CHECKPOINT_FOLDER,
     KEPT_FOLDER,
+    INHERITED_FOLDER,
 )
 
 

@@ -31,6 +31,7 @@ from icestake.engines.host.forkserver.zygote import start_zygote
 from icestake.engines.host.health import Health, Usage
 from icestake.engines.host.pace import Pace
 from icestake.engines.host.replication.commit import Acknowledgements
+from icestake.engines.host.replication.facts import Fact
 from icestake.engines.host.share import Share
 from icestake.engines.host.transport.exchange import Exchange
 from icestake.engines.host.transport.network import Network
@@ -82,6 +83,10 @@ class _Emulator:
 
     def used(self, t_s: float, rows: list[int]) -> None:
         self._boss.acks.spent.use(t_s, rows)
+        self._boss.stir()
+
+    def picked(self, facts: list[Fact]) -> None:
+        self._boss.acks.log_facts(facts)
         self._boss.stir()
 
     def reported(self, counts: dict[str, int], usage: Usage) -> None:
@@ -232,6 +237,7 @@ class Supervisor:
         slot_s = step_start_s(1, self._share.scenario.round_s)
         earliest_step = 0 if last_published_s is None else math.floor(last_published_s / slot_s) + 1
         self._first_step = self._pace.join(earliest_step)
+        self.acks.start_stakes(step_start_s(self._first_step, self._share.scenario.round_s))
         if self._pace.is_over:
             log.warning("the run ended before this host started; saving its record and disks")
         elif self._first_step:

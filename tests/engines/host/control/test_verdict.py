@@ -83,11 +83,15 @@ def test_a_dead_host_is_replaced_soon_enough_for_its_stakes_to_answer_within_30_
 @pytest.mark.parametrize("count", SIZES[1:])
 def test_no_host_is_ousted_as_a_partition_begins_and_no_spare_is_promised(count):
     chooser = Chooser(count)
-    chooser.silent = set(chooser.in_racks(3, 4))
-    chooser.run(max(chooser.majority.lease_s, 5) + 0.4)  # when `status` calls them dead
-    assert chooser.takeovers.state & State.WARY
+    for hosts in ([3, 4], chooser.in_racks(3, 4)):  # the last word of two that got through is older than the rest
+        chooser.majority.last_s[list(set(hosts) - chooser.silent)] = chooser.now_s
+        chooser.silent = set(hosts)
+        chooser.run(2)
+    chooser.run(max(chooser.majority.lease_s, 5) - 1.6)  # when `status` calls them all dead
+    is_wary = chooser.takeovers.state & State.WARY
     chooser.run(30)
     assert not chooser.ousted
+    assert is_wary
 
 
 @pytest.mark.parametrize("count", SIZES[1:])

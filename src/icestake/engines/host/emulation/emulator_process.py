@@ -23,12 +23,12 @@ from icestake.engines.host.channel import Channel, Loop
 from icestake.engines.host.disk_full import with_room
 from icestake.engines.host.emulation.air import Air
 from icestake.engines.host.emulation.collection import Crew
+from icestake.engines.host.emulation.mirrored import MirroredRecorder
 from icestake.engines.host.emulation.stake_handle import Row, StakeHandle
 from icestake.engines.host.emulation.turns import GLANCE_S, Turns
 from icestake.engines.host.forkserver.zygote import Nursery
 from icestake.engines.host.health import Usage
 from icestake.engines.host.pace import STALE_ROUNDS
-from icestake.engines.host.recorder import Recorder
 from icestake.engines.host.share import Share
 from icestake.errors import UserError
 from icestake.record.alarms import AlarmLog, standing_alarms
@@ -56,7 +56,7 @@ class EmulatorProcess:
         self.counts: Counter[str] = Counter()
         self.ended_cpu_s, self.has_twins = 0.0, share.host_count == 1
         self._share, self._name, self._round_s = share, f"host{share.index}-{number}", scenario.round_s
-        self._record = Recorder(share.out, self._name, share.emulators, share.host_count)
+        self._record = MirroredRecorder(share.out, self._name, share.emulators, share.host_count, self._round_s)
         self.alarms = AlarmLog(self._record, share.ids)
         self._air = Air(share, number, self._record, self._name)
         self.world = self._air.world
@@ -389,6 +389,8 @@ class EmulatorProcess:
             messages = self._air.send(rows, times_s, payloads)
             if used_rows := self._air.take_used_rows():
                 self._supervisor.send("used", self._step_s, used_rows)
+            if (facts := self._record.take_facts(self._step_s)) and self._share.hosts:
+                self._supervisor.send("picked", facts)
             self._supervisor.send("sent", self._acks, messages)
             for answer in self._answers:
                 self._supervisor.send(*answer)

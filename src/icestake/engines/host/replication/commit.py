@@ -16,6 +16,8 @@ from icestake.engines.host.quarantine import Mending, set_aside_damaged
 from icestake.engines.host.recorder import Recorder
 from icestake.engines.host.replication.catch_up import CatchUp
 from icestake.engines.host.replication.debt import Debt
+from icestake.engines.host.replication.facts import Fact
+from icestake.engines.host.replication.heritage import Heritage
 from icestake.engines.host.replication.pulse import Pulse
 from icestake.engines.host.replication.reconcile import Reconciliation, Source
 from icestake.engines.host.replication.replica import Mirror
@@ -55,6 +57,7 @@ class Acknowledgements:
         self._is_dirty = False
         self._catch_up: CatchUp | None = None
         self._pulse: Pulse | None = None
+        self._heritage: Heritage | None = None
         self._majority: Majority | None = None
         self._born_s = share.now_s()
         self._debt = Debt(share.out / DISKS, disks)
@@ -94,7 +97,8 @@ class Acknowledgements:
         if network and self._mirror:
             self._mirror.heirs_of, self._mirror.recorded = self._heirs_of, dict(self._saved.recorded)
             self._mirror.on_copy, self._mirror.on_loss = self._copied, self._make_up_for_gaps
-            self._mirror.on_own_signs = self.spent.take_back
+            self._heritage = Heritage(share, earlier, self._record, self._mirror.own_signs(True), self._mirror.add)
+            self._mirror.on_signs = self._take_signs
             self._catch_up = CatchUp(network, self._mirror.keepers() if share.is_rejoining else (), self._mirror.owes)
             self._pulse = Pulse(network, self._mirror, share.now_s)
             if self._saved.ends and (unreleased_s := self._mirror.unreleased_since_s) < math.inf:
@@ -113,6 +117,17 @@ class Acknowledgements:
         self.began_whole &= had_own_disk
         if not self.began_whole and self._born_s < self._share.scenario.duration_s:
             self._debt.incur()
+        if self._heritage and self.began_whole:
+            self._heritage.log_last_places()
+
+    def start_stakes(self, first_s: float) -> None:
+        """None of this life wakes before then."""
+        if self._heritage:
+            self._heritage.begin(first_s)
+
+    def log_facts(self, facts: Sequence[Fact]) -> None:
+        if self._heritage:
+            self._heritage.log(facts)
 
     @property
     def is_refilling(self) -> bool:
@@ -122,7 +137,7 @@ class Acknowledgements:
     @property
     def lacks_history(self) -> bool:
         """Whether its folder may lack something that closes ground."""
-        return self._debt.is_owed
+        return self._debt.is_owed or bool(self._heritage and self._heritage.is_pending)
 
     @property
     def held_back(self) -> int:
@@ -267,6 +282,8 @@ class Acknowledgements:
                 if self._mirror.bytes_of(self._network.retired) != self._inherited_bytes:
                     self._reconciliation = self._reconcile()
             self._mirror.work()
+        if self._heritage:
+            self._heritage.work()
         if self._catch_up:
             self._catch_up.work()
         self._commit()
@@ -287,6 +304,8 @@ class Acknowledgements:
         return self._mirror.lost_hosts() if self._mirror else set()
 
     def close(self) -> None:
+        if self._heritage:
+            self._heritage.end()
         if self._pulse:
             self._pulse.end()
         self._record.close()
@@ -299,6 +318,12 @@ class Acknowledgements:
     def _log_signs(self, signs: Sequence[Ack]) -> None:
         if self._mirror:
             self._mirror.add(signs)
+
+    def _take_signs(self, signs: Sequence[Ack], is_own: bool) -> None:
+        if is_own:
+            self.spent.take_back(signs)
+        if self._heritage:
+            self._heritage.take(signs, is_own)
 
     def _reconcile_some(self) -> None:
         if self.is_busy and not self._is_starting:

@@ -104,7 +104,7 @@ class Mirror:
         self.recorded: dict[Name, list[Span]] = {name: [(0, end)] for name, end in self.released.items()}
         self._clock, self._random = clock or time.monotonic, random.Random(network.life)
         self.on_copy: Callable[[Sequence[Ack]], None] = lambda _: None  # gets all that other machines give it
-        self.on_own_signs: Callable[[Sequence[Ack]], None] = lambda _: None  # as they come back
+        self.on_signs: Callable[[Sequence[Ack], bool], None] = lambda *_: None  # likewise, and if they are this host's
         self.on_loss: Callable[[], None] = lambda: None  # when no other machine has filled a gap in this host's logs
         self.heirs_of: Callable[[int], set[int]] = lambda _: set()  # who else needs a lost host's logs
         self.is_in_touch: Callable[[float], bool] = lambda _: True  # with most machines, and since that time
@@ -295,10 +295,9 @@ class Mirror:
         """What any host has acknowledged, as far as this machine has their logs."""
         return (ack for held in self._logs.values() for _, acks in held.pieces(only_keyed=only_keyed) for ack in acks)
 
-    def own_signs(self) -> Iterator[Ack]:
+    def own_signs(self, only_worded: bool = False) -> Iterator[Ack]:
         """Of all this host's lives."""
-        lots = (entries for held in self._logs.values() if held.host == self._own.host for entries in _lots(held))
-        return (entry for entries in lots for _, entry in ack_log.decode(entries) if ack_log.is_note(entry))
+        return (each for held in self._logs.values() if held.host == self._own.host for each in held.signs(only_worded))
 
     def bytes_of(self, hosts: Container[int]) -> int:
         return sum(held.size for held in self._logs.values() if held.host in hosts)
@@ -659,8 +658,9 @@ class Mirror:
         decoded = list(ack_log.decode(entries))
         self.on_copy(acks := ack_log.without_notes(decoded))
         self.changes += bool(acks)
+        if len(acks) < len(decoded):
+            self.on_signs([entry for _, entry in decoded if ack_log.is_note(entry)], owner == self._network.index)
         if owner == self._network.index:
-            self.on_own_signs([entry for _, entry in decoded if ack_log.is_note(entry)])
             self._restore(acks)
 
     def _has(self, host: int, body: bytes) -> None:

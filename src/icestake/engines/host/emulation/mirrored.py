@@ -1,0 +1,87 @@
+"""An emulator's writer, which also picks what must outlive the machine: every alarm, and a few estimates.
+
+The field tools need to know where a stake last stood, where all stood at the times by which bars ride with the ice,
+and whether a stake had a place when it took an alarm back.
+"""
+
+import math
+from itertools import starmap
+from pathlib import Path
+
+from icestake.engines.host.recorder import Recorder
+from icestake.engines.host.replication.facts import AlarmRow, Fact, Place
+from icestake.stake.ports import DAY_S, USABLE_REACH_M, Estimate, reach_m
+
+_FIRST_ROUNDS = 16  # times lie twice as far apart from here on, until they are daily, as the stops of a `Trail` do
+_QUIET_ROUNDS = 3  # fewer than any stake takes to count as vanished
+
+
+class MirroredRecorder(Recorder):
+    def __init__(self, run: Path, name: str, writers: int, hosts: int, round_s: float) -> None:
+        super().__init__(run, name, writers, hosts)
+        self._round_s, self._quiet_s = round_s, _QUIET_ROUNDS * round_s
+        self._facts: list[Fact] = []
+        self._newest: dict[str, tuple[float, str, Estimate, float]] = {}  # by stake
+        self._picked: dict[str, Place] = {}  # the last of each
+        self._placed: dict[str, Place] = {}  # and the last that was usable
+        self._alarmed: set[str] = set()  # in the wake whose estimate comes next
+        self._stop_s: float | None = None
+        self._due_s = -math.inf
+
+    def estimate(self, t_s: float, stake: str, estimate: Estimate, next_s: float = math.nan) -> None:
+        if self._stop_s is None or t_s > self._stop_s:
+            self._stop_s = self._stop_after(t_s)
+            for each in self._newest.values():
+                self._pick(Place.of(*each))
+        super().estimate(t_s, stake, estimate, next_s)
+        self._newest[stake] = t_s, stake, estimate, next_s
+        if stake in self._alarmed:
+            self._alarmed.remove(stake)
+            self._pick(Place.of(t_s, stake, estimate, next_s))
+
+    def alarm(self, t_s: float, stake: str, about: str, kind: str, raised: bool) -> None:
+        super().alarm(t_s, stake, about, kind, raised)
+        self._facts.append(AlarmRow(t_s, stake, about, kind, raised))
+        self._alarmed.add(stake)
+
+    def take_facts(self, now_s: float) -> list[Fact]:
+        """Those that were picked since the last call."""
+        if now_s >= self._due_s:
+            self._due_s = now_s + self._quiet_s
+            for place in starmap(Place.of, self._newest.values()):
+                if self._is_news(place, now_s):
+                    self._pick(place)
+        facts, self._facts = self._facts, []
+        return facts
+
+    def _is_news(self, place: Place, now_s: float) -> bool:
+        """Whether its stake has stopped, has lost its evidence, or has a place that no picked estimate foretells."""
+        t_s, stake, estimate, next_s = place
+        if now_s >= (t_s if math.isnan(next_s) else next_s) + self._quiet_s:
+            return True
+        if estimate.age_s >= self._quiet_s:
+            last = self._picked.get(stake)
+            return not last or last.t_s - last.estimate.age_s < t_s - estimate.age_s - self._round_s
+        if not _is_usable(estimate):
+            return False
+        if not (last := self._placed.get(stake)):
+            return True
+        then, since_s = last.estimate, t_s - last.t_s
+        foretold = then.x + then.vx * since_s, then.y + then.vy * since_s
+        return math.dist(foretold, (estimate.x, estimate.y)) > USABLE_REACH_M
+
+    def _pick(self, place: Place) -> None:
+        if not (last := self._picked.get(place.stake)) or last.t_s != place.t_s:
+            self._picked[place.stake] = place
+            self._facts.append(place)
+            if _is_usable(place.estimate):
+                self._placed[place.stake] = place
+
+    def _stop_after(self, t_s: float) -> float:
+        first_s = _FIRST_ROUNDS * self._round_s
+        early_s = first_s * 2 ** math.ceil(math.log2(max(t_s / first_s, 1)))
+        return min(early_s, math.ceil(t_s / DAY_S) * DAY_S)
+
+
+def _is_usable(estimate: Estimate) -> bool:
+    return bool(estimate.region) and reach_m(estimate) <= USABLE_REACH_M
