@@ -311,3 +311,13 @@ def test_no_spare_ousts_the_keepers_of_a_wiped_host_that_has_restarted():
         world.run(35)
         assert wiped.host.keys.had_own_disk and all(each.is_spare for each in world.spares)
         world.settle()
+
+
+def test_a_rack_that_is_slow_to_load_after_a_power_cut_of_all_keeps_its_places():
+    with simulation(1, 64, spares=24) as world:
+        world.has_clients = False
+        world.run(4)
+        for machine in world.members:
+            machine.kill(33 if machine.address.rack == "rack1" else 1, has_power=False)
+        world.run(50)
+        assert running(world) == world.members and not world.members[0].network.roster.changes

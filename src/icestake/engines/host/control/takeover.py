@@ -28,6 +28,7 @@ from icestake.errors import UserError
 log = logging.getLogger(__name__)
 
 LOADING_S = 45.0  # the silence that ousts a host whose last word, if any, was that it is starting
+_LAUNCH_LEASES = 5  # from its own start, it waits so long for first word of a host: a minute among 1,000
 _READY_S = 5 * OFFER_EVERY_S
 _LOOK_EVERY_S = 0.2
 _MOST_SPARES = 4096
@@ -47,7 +48,7 @@ class Takeovers:
         self._verdict = verdict
         self._spares: dict[Address, _Spare] = {}
         self._watching_s, self._due_s, self._chooser = network.clock(), -math.inf, 0
-        self._is_wary = False
+        self._is_wary, self._born_s = False, network.clock()
         network.on_spare = self._offered
 
     @property
@@ -101,8 +102,13 @@ class Takeovers:
         network.amend(changes)
 
     def _may_be_loading(self, host: int) -> bool:
-        """A successor gives no word until it has opened its folders, which is slow on a busy machine."""
+        """A successor gives no word until it has opened its folders, which is slow on a busy machine.
+
+        Nor does a host that was launched along with this one. The more there are, the later is the last.
+        """
         majority = self._majority
+        if majority.last_s[host] == -math.inf:
+            return self._lease.word_s - self._born_s < _LAUNCH_LEASES * majority.lease_s
         return bool(majority.states[host] & State.STARTING) and self._lease.word_s - majority.last_s[host] < LOADING_S
 
     def _successors(self, hosts: list[int]) -> dict[int, Address]:
