@@ -14,6 +14,7 @@ import click
 from benchmarks.thousand import watch
 from benchmarks.thousand.site import ROUND_S, Deal, Site
 from icestake.engines.host.client import CONTROL_FILE
+from icestake.engines.host.idempotency.store import MEMORY
 from icestake.world.builtin import scenarios
 
 root_argument = click.argument("root", type=click.Path(path_type=Path, resolve_path=True))
@@ -69,10 +70,13 @@ def plan(
 @click.argument("rack", type=int)
 @notes_argument
 @click.option("--tunnel", default="", help="The name of a process that carries this machine's traffic.")
-def start(root: Path, rack: int, notes: Path, tunnel: str) -> None:
+@click.option("--rebooted", "is_rebooted", is_flag=True, help="Clear what hosts left in this machine's memory.")
+def start(root: Path, rack: int, notes: Path, tunnel: str, is_rebooted: bool) -> None:
     """Run a rack's hosts and clients, to the end of the survey. Run it again after a power cut."""
     site, book = Site(root), watch.Notes(notes, rack)
     book.add("launch")
+    for path in MEMORY.glob("icestake-*") if is_rebooted else ():
+        path.unlink()
     hosts = {line: site.launch(line, notes) for line in site.lines_of(rack)}
     with subprocess.Popen([sys.executable, "-m", "benchmarks.thousand", "clients", root, str(rack), notes]) as clients:
         watch.sample(site, hosts, book, tunnel)

@@ -167,7 +167,7 @@ class Figures:
         return times
 
     def _lags_s(self, at: float) -> dict[int, float]:
-        samples = (each for each in self._notes["sample"] if at - _SURELY_S < each["at"] <= at)
+        samples = (each for each in self._notes["sample"] if at - 2 * _SURELY_S < each["at"] <= at)
         return {int(line): lag_s for each in samples for line, lag_s in each["lags_s"].items() if lag_s is not None}
 
     def _free_of_s(self, troubles: set[str]) -> dict[int, float]:

@@ -198,7 +198,7 @@ class Supervisor:
         pairs = [socket.socketpair(type=socket.SOCK_SEQPACKET) for _ in range(share.emulators)]
         self._zygote = start_zygote(share.stake_module, [theirs for _, theirs in pairs])
         stack.callback(self._end_processes)
-        if len(share.rows) > _CROWD:
+        if len(share.scenario.stakes) > _CROWD:  # other hosts may have the rest of them on this machine
             system.give_way(self._zygote.pid)
         _ = share.owners, share.row_of, share.ids, share.scenario.stakes.index  # worked out once, before the forks
         gc.freeze()
