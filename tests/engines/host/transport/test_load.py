@@ -1,5 +1,6 @@
 """A host that is sent more than it can serve, on a clock that only its own work moves."""
 
+import math
 from collections import Counter
 from types import SimpleNamespace
 
@@ -131,3 +132,13 @@ def test_a_host_that_gossip_calls_silent_is_seldom_asked_for_its_winners_and_is_
     one.is_last_alive, one.LAST = True, None
     one.asked_in(1)
     assert one.recall.is_done
+
+
+def test_a_host_is_told_to_look_again_well_before_a_packet_that_waits_for_a_name_expires(tmp_path, monkeypatch):
+    monkeypatch.setattr(Network, "_look_up", lambda *_: None)
+    pair = Pair(tmp_path)
+    assert pair.asker.pass_on_named() == math.inf
+    pair.asker.send(1, Kind.GOSSIP)
+    pair.wire.now_s += pair.asker.pass_on_named()
+    pair.asker._peers[1].ips = ("10.0.0.1",)
+    assert (pair.asker.pass_on_named(), pair.wire.sent) == (math.inf, 1)

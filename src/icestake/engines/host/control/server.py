@@ -219,8 +219,10 @@ class ControlServer:
             self._settle(ticket, {"done": {}})
 
     def keep_in_touch(self) -> float:
-        """Gossips, if that is due. Returns how long it is until that, or a vote that was held back, is due again."""
-        return min(self._majority.work() if self._majority else math.inf, self._keys.wait_s)
+        """Gossips, if that is due. Returns how long it is until that, or a packet that was held back, is due again."""
+        if not (self._network and self._majority):
+            return self._keys.wait_s
+        return min(self._majority.work(), self._network.pass_on_named(), self._keys.wait_s)
 
     def _is_in_touch(self, since_s: float) -> bool:
         """Whether it may grant keys and acknowledge readings."""

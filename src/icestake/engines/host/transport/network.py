@@ -34,6 +34,7 @@ log = logging.getLogger(__name__)
 _READS_AT_ONCE = 512  # so that a flood cannot hold up the clock
 _LOOK_UP_EVERY_S = 5.0
 _NAME_WAIT_S, _MOST_WAITING = 0.25, 2048  # packets wait for a look-up; any longer, and they would pass for fresh
+_NAME_POLL_S = 0.02
 _RESOLVERS = 4  # lasting threads, since starting one waits until it gets a core
 _IP_UDP_BYTES = 28
 # These may come from any host, and earn no beats.
@@ -230,8 +231,8 @@ class Network:
             self._counts["packets_sent"] += 1
             self._counts["bytes_sent"] += len(datagram) + _IP_UDP_BYTES
 
-    def beat(self) -> None:
-        """Raises `UserError` once this host knows that it was ousted."""
+    def pass_on_named(self) -> float:
+        """Sends and takes the packets whose hosts have now been looked up. Returns how soon to call it again."""
         now_s = self.clock()
         for _ in range(len(self._unnamed)):
             until_s, peer, resume = waiting = self._unnamed.popleft()
@@ -241,6 +242,12 @@ class Network:
                 resume()
             else:
                 self._unnamed.append(waiting)
+        return _NAME_POLL_S if self._unnamed else math.inf
+
+    def beat(self) -> None:
+        """Raises `UserError` once this host knows that it was ousted."""
+        now_s = self.clock()
+        self.pass_on_named()
         if self.is_fenced:
             self._appeal()
         if now_s - self._reviewed_s >= _REVIEW_EVERY_S:
