@@ -226,7 +226,7 @@ class Anchors:
         self.images = [self._along_arc(as_gaussian(self.clouds[i])) for i in range(len(hands))]
         if len(hands) == 1 and misled(*known, self.images[0].mean, self.images[0].major_m, *ice):
             self.images = []
-        if len(hands) > 1 and (apart_m := abs(self.clouds[0, 0] - self.clouds[1, 0])) < ALIKE * model.range_m:
+        if len(hands) > 1 and (apart_m := float(abs(self.clouds[0, 0] - self.clouds[1, 0]))) < ALIKE * model.range_m:
             self.twin_m2 = rival_share(1.0 / (1.0 + math.exp(abs(log_odds)))) * apart_m**2
             self.images = [self.images[0]._replace(v=self.images[0].v + self.twin_m2)]
 

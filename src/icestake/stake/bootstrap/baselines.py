@@ -259,16 +259,16 @@ class Baselines:
 
         It is then taken back, until the others have had time to do the same. This is a routing protocol's hold-down.
         """
-        road_m, now = self.own[slot, ROAD], self._neighbours.round
+        road_m, now = self.own.item(slot, ROAD), self._neighbours.round
         if not self._frame.is_wary or now >= self._held_until.get(slot, math.inf):
-            self._least_m[slot] = self._sent[slot, ROAD]
+            self._least_m[slot] = self._sent.item(slot, ROAD)
             self._held_until.pop(slot, None)
         self._least_m[slot] = min(self._least_m[slot], road_m)
         if is_longer := self._frame.is_wary and road_m > self._least_m[slot] + LENGTHENED * self._model.range_m:
             self._held_until.setdefault(slot, now + HELD_ROUNDS)
         else:
             self._held_until.pop(slot, None)
-        return bool(is_longer)
+        return is_longer
 
     def _just_planted(self, slot: int) -> bool:
         """The first patches to hold a new stake have only some of its links, and can fold it to the wrong place.
