@@ -18,7 +18,7 @@
 
 An alarm that a dead stake had raised is cleared too, where a restart leaves it standing. A `cut` or an `opening` keeps its bar all the same.
 
-**Places.** A stake's estimate is logged when it first has a place or turns up 5 m from where it was expected, when it stops or has had no evidence for three rounds, and at the times by which bars ride with the ice. Those are rounds 16, 32, 64 and so on, and then daily.
+**Places.** A stake's estimate is logged when it first has a place or turns up 5 m from where it was expected, when it has stopped for three rounds or had no evidence for 13, and at the times by which bars ride with the ice. Those are rounds 16, 32, 64 and so on, and then daily.
 They return to `inherited/` and not to `estimates/`. `check` would take the time between two such rows for a silence, and with the old folder beside them they would be there twice.
 A stake that stops within three rounds of its host's end is known only by its last such row, which is honest but wider.
 
@@ -27,4 +27,12 @@ A file with no sound copy is not passed on, since one stray file would then clos
 
 **Upgrade.** At each start a host logs the alarms in its folder that its log lacks, which also covers a kill between the two. If a whole log has no place at all, it logs each stake's last estimate.
 
-**Cost.** A host reads its own logs once more as it starts, without decoding the measured readings.
+**A wrong guess.** Three rounds without evidence were first taken for a silence. But a settled stake often hears nothing for ten. These are the bytes logged for each stake, from two simulated days of 18 stakes with no fault, replayed through the writer:
+
+| | first day | second day | first, on batteries | second, on batteries |
+| --- | --- | --- | --- | --- |
+| readings | 1,300 | 370 | 1,300 | 350 |
+| places, silent after 3 rounds | 16,100 | 510 | 19,300 | 2,200 |
+| places, silent after 13 | 2,000 | 510 | 2,100 | 510 |
+
+**Cost.** A quiet survey's logs thus grow about two and a half times as fast. A host reads its own logs once more as it starts, without decoding the measured readings.

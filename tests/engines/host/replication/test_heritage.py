@@ -148,7 +148,14 @@ def test_hazards_and_withdrawals_outlive_one_machine_after_another(share, owner)
 
 @pytest.mark.parametrize(
     ("fate", "rounds"),
-    [("lives", []), ("stops", [40]), ("falls silent", [45]), ("is replanted", [42]), ("has an alarm", [41])],
+    [
+        ("lives", []),
+        ("rests", []),
+        ("stops", [40]),
+        ("falls silent", [54]),
+        ("is replanted", [42]),
+        ("has an alarm", [41]),
+    ],
 )
 def test_few_estimates_are_picked_and_among_them_the_last_of_a_stake_that_vanishes(tmp_path, fate, rounds):
     picked = []
@@ -160,7 +167,7 @@ def test_few_estimates_are_picked_and_among_them_the_last_of_a_stake_that_vanish
                 record.alarm(t_s, "s", "other", "lost", True)
             if not (fate == "stops" and since):
                 moved_m, age_s = 20.0 * (fate == "is replanted" and since > 0), 60.0 * since * (fate == "falls silent")
-                record.estimate(t_s, "s", estimate(moved_m, age_s))
+                record.estimate(t_s, "s", estimate(moved_m, 60.0 * (since % 12) if fate == "rests" else age_s))
             picked += record.take_facts(t_s)
     usual = [0, 15, 31, *[63] * (fate != "stops")]
     assert [each.t_s // 60 for each in picked if isinstance(each, Place) and each.stake == "s"] == sorted(

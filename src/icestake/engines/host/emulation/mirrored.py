@@ -10,10 +10,11 @@ from pathlib import Path
 
 from icestake.engines.host.recorder import Recorder
 from icestake.engines.host.replication.facts import AlarmRow, Fact, Place
+from icestake.record.pulse import PULSE_ROUNDS
 from icestake.stake.ports import DAY_S, USABLE_REACH_M, Estimate, reach_m
 
 _FIRST_ROUNDS = 16  # times lie twice as far apart from here on, until they are daily, as the stops of a `Trail` do
-_QUIET_ROUNDS = 3  # fewer than any stake takes to count as vanished
+_QUIET_ROUNDS = 3  # of silence beyond the usual, after which a stake may have vanished
 
 
 class MirroredRecorder(Recorder):
@@ -59,7 +60,7 @@ class MirroredRecorder(Recorder):
         t_s, stake, estimate, next_s = place
         if now_s >= (t_s if math.isnan(next_s) else next_s) + self._quiet_s:
             return True
-        if estimate.age_s >= self._quiet_s:
+        if estimate.age_s >= PULSE_ROUNDS * self._round_s + self._quiet_s:  # a settled stake may hear nothing till then
             last = self._picked.get(stake)
             return not last or last.t_s - last.estimate.age_s < t_s - estimate.age_s - self._round_s
         if not _is_usable(estimate):
