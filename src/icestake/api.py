@@ -339,6 +339,7 @@ class Snapshot:
     def changes(self, since: Span) -> dict[str, Any]:
         """What has changed in the span before this time, and the stakes to visit."""
         if (from_s := max(self.t_s - span_s(since), 0.0)) not in self._changes:
+            _ = self.crevasses  # with their histories first, or the ground would have them measured without
             self._changes[from_s] = changes(self.moment.survey.at(from_s), self.moment, self.ground)
         return self._changes[from_s]
 

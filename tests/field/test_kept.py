@@ -5,14 +5,21 @@ from pathlib import Path
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
+import shapely
 
 from benchmarks import staged
 from benchmarks.staged_seasons import draw, write_record
+from icestake import api
 from icestake.field.crevasses import inventory
 from icestake.field.export import crevasse_facts
 from icestake.field.kept import Kept
-from icestake.field.survey import Survey
+from icestake.field.links import rates
+from icestake.field.links.seams import SeamSearch
+from icestake.field.map.frames import draw_frames
+from icestake.field.survey import Moment, Survey
+from icestake.field.zones.inspections import record_inspection
 from icestake.record.tables import write_part
+from icestake.record.writer import RecordWriter
 from icestake.stake.ports import DAY_S
 from icestake.world.scenario import load_scenario
 from tests.field.support import write
@@ -143,3 +150,107 @@ def test_damaged_readings_give_the_same_answer_with_kept_as_without(tmp_path):
     shutil.rmtree(run / "kept")
     assert icestake("crevasses", run).exit_code == 2
     assert with_kept == 2
+
+
+@pytest.fixture
+def drawn_days(monkeypatch):
+    days, ground = [], Moment.ground
+    monkeypatch.setattr("icestake.field.cores.cores", lambda: 1)
+    monkeypatch.setattr(Moment, "ground", lambda *given: days.append(given[0].t_s / DAY_S) or ground(*given))
+    return days
+
+
+def frames(run):
+    grounds = [frame.ground for frame in draw_frames(Survey([run]), [day * DAY_S for day in (6, 16, DAYS)], str)]
+    return [(each.clear.wkb, each.gaping.wkb, [(name, area.wkb) for _, name, area in each.hazards]) for each in grounds]
+
+
+def fresh_frames(run):
+    return frames(Path(shutil.copytree(run, run.with_name("fresh"), ignore=shutil.ignore_patterns("kept"))))
+
+
+def late_readings(run):
+    """Those of a day, by which some links were 6 m longer."""
+    (part,) = (run / "acks").glob("staged-012.parquet")
+    rows = pq.read_table(part)
+    longer_m = rows["range_m"].to_numpy() + 6.0 * (np.arange(len(rows)) % 9 == 0)
+    write_part(part, rows.set_column(rows.column_names.index("range_m"), rows.field("range_m"), [longer_m]))
+
+
+def late_estimates(run):
+    (part,) = (run / "estimates").glob("staged-015.parquet")
+    write_part(part, pq.read_table(part).slice(0, 100))
+
+
+def late_alarms(run):
+    links, names = (survey := Survey([run])).links, survey.record.names
+    with RecordWriter(run, "late") as writer:
+        for link in range(0, len(links), 50):
+            writer.alarm(12 * DAY_S, names[links.a[link]], names[links.b[link]], "opening", True)
+
+
+def late_hazard(run):
+    opened = api.open_run(run)
+    opened.record_hazard(opened.at(12 * DAY_S).ground.clear.representative_point(), "a hole", 12 * DAY_S, width_m=5)
+
+
+def late_inspection(run):
+    record_inspection([run], 15.9 * DAY_S, 17 * DAY_S, "probed", shapely.box(*Survey([run]).box))
+
+
+@pytest.mark.parametrize("news", [late_readings, late_estimates, late_alarms, late_hazard, late_inspection])
+def test_news_of_an_earlier_day_outdates_the_frames_from_then_on(run, drawn_days, news):
+    before = frames(run)
+    news(run)
+    drawn_days.clear()
+    after = frames(run)
+    assert {16, DAYS} <= {*drawn_days} and after[1] != before[1]
+    assert (6 in drawn_days) == (news is late_readings)  # any reading changes the noise of so small a record
+    assert after == fresh_frames(run)
+
+
+def test_the_newest_frame_and_a_damaged_one_are_always_drawn(run, drawn_days):
+    first = frames(run)
+    content = bytearray((path := run / "kept" / "frames" / str(6 * DAY_S)).read_bytes())
+    content[len(content) // 2] ^= 1
+    path.write_bytes(content)
+    drawn_days.clear()
+    assert frames(run) == first and sorted(drawn_days) == [6, DAYS]
+
+
+def test_a_frame_of_another_day_or_survey_is_not_taken(run, tmp_path, drawn_days):
+    write_record(
+        load_scenario(draw(6, 300, DAYS, 1, 60).write(tmp_path / "other")), other := tmp_path / "other" / "run"
+    )
+    own, folder = frames(run), run / "kept" / "frames"
+    shutil.copytree(run / "kept", other / "kept")
+    shutil.copy(folder / str(6 * DAY_S), folder / str(16 * DAY_S))
+    assert frames(run) == own and frames(other) == fresh_frames(other)
+
+
+def test_a_new_day_of_a_large_season_leaves_the_old_seams_as_they_are(run, monkeypatch):
+    monkeypatch.setattr(rates, "_NOISE_SAMPLE", 10_000)
+    shutil.rmtree(run / "kept")
+    days, ever = [], SeamSearch.ever
+    monkeypatch.setattr(SeamSearch, "ever", lambda search: days.append(search._t_s / DAY_S) or ever(search))
+    new = [*run.glob(f"*/staged-{DAYS - 1:03}.parquet")]
+    for path in new:
+        path.rename(path.with_suffix(".later"))
+    answers(run)
+    for path in new:
+        path.with_suffix(".later").rename(path)
+    days.clear()
+    kept = answers(run)
+    assert answers(run) == kept and days == [DAYS]
+    shutil.rmtree(run / "kept")
+    assert answers(run) == kept
+
+
+def test_a_late_reading_outdates_the_seams_of_the_records_end(season, run, monkeypatch):
+    days, ever = [], SeamSearch.ever
+    monkeypatch.setattr(SeamSearch, "ever", lambda search: days.append(search._t_s / DAY_S) or ever(search))
+    assert answers(run) == season[1] and not days
+    (part,) = (run / "acks").glob(f"staged-{DAYS - 1:03}.parquet")
+    write_part(part, pq.read_table(part).slice(1))
+    answers(run)
+    assert DAYS in days

@@ -156,7 +156,7 @@ def _crevasses(then: Moment, now: Moment, ground: Ground) -> list[Data]:
     """Those that are new, opening, in another state than they were, or open to routes by an inspection."""
     rows = []
     for crevasse in now.crevasses:
-        old = _earlier(crevasse, then.crevasses)
+        old = _earlier(crevasse, then.listed)
         is_wider = old is not None and crevasse.opening_m.low > old.opening_m.high
         opened_by = ground.opened_by(crevasse.hazard) * (crevasse.state != "closed")
         if old is None or is_wider or crevasse.state == "opening" or crevasse.state != old.state or opened_by:

@@ -23,7 +23,7 @@ from icestake.field.gis.formats import replacing
 from icestake.field.ground import KINDS, Ground, Hazard
 from icestake.field.ruled_out import LASTS_S, is_lately_read, read_stakes
 from icestake.field.shapes import polygons_of
-from icestake.field.survey import Survey
+from icestake.field.survey import Moment, Survey
 from icestake.field.unchecked import planned_links, unchecked_ground
 from icestake.field.zones.bars import Lifts
 from icestake.field.zones.hazard_files import withdrawn_names
@@ -314,13 +314,13 @@ def planned_bars(xy: np.ndarray, has_gps: np.ndarray, sheet: DataSheet) -> list[
     return [Avoided(kind="crevasse", name="too few links", area=area, seen=seen, is_loaded=True)] * (not area.is_empty)
 
 
-def with_bars(survey: Survey, known: Ground | None = None) -> HandheldMap:
+def with_bars(survey: Survey, known: tuple[Moment, Ground] | None = None) -> HandheldMap:
     """The blank map, the recorded hazards, every bar with the inspections that lift it, and where a gap is ruled out.
 
     It shows slow gaps days before any one stake can. `known` ground is used if it is that of the present.
     """
-    moment, nothing = survey.at(), shapely.Polygon()
-    ground = known if known and known.t_s == moment.t_s else moment.ground()
+    moment, ground = known if known and known[0].t_s == survey.present_s else (now := survey.at(), now.ground())
+    nothing = shapely.Polygon()
     fixed = Ground(0.0, survey.crs, survey.box, nothing, survey.fixed_hazards, ground.outline, 0, survey.map_scale)
     blank, edition = blank_map(survey.name, fixed), (survey.latest_s, time.time())
     lifts, areas = Lifts(ground.inspected, survey.ranging, ground.t_s), dict[tuple, list[shapely.Geometry]]()
@@ -350,7 +350,7 @@ def with_bars(survey: Survey, known: Ground | None = None) -> HandheldMap:
     return blank.model_copy(update={**news, **origin, "edition": edition, "withdrawn": withdrawn})
 
 
-def office_file(survey: Survey, known: Ground | None = None) -> HandheldMap:
+def office_file(survey: Survey, known: tuple[Moment, Ground] | None = None) -> HandheldMap:
     """The ground.json of real handhelds. One that was upgraded by a notice reads it with its first release first.
 
     Those of 0.10.0 and 0.11.0 refuse any box but their own, and 0.10.0 any hazard of the kind "hazard".

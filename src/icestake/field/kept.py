@@ -35,6 +35,7 @@ _BUILDERS = {
     *(("numpy", name) for name in ("dtype", "ndarray")),
     *(("numpy._core.multiarray", name) for name in ("_reconstruct", "scalar")),
     ("numpy._core.numeric", "_frombuffer"),
+    ("builtins", "complex"),
     ("shapely.io", "from_wkb"),
 }
 
@@ -43,16 +44,18 @@ class Kept:
     """`setting` is what every value depends on. Nothing is read or written unless it `applies`."""
 
     def __init__(self, folder: Path, setting: object, applies: Callable[[], bool]) -> None:
-        self._folder, self._setting, self._applies = folder, setting, applies
+        self._folder, self._setting, self.applies = folder, setting, applies
 
-    def value(self, kind: str, name: object, sources: object, make: Callable[[], _Value]) -> _Value:
+    def value(
+        self, kind: str, name: object, sources: object, make: Callable[[], _Value], most: int = MOST_FILES
+    ) -> _Value:
         """`sources` are plain values that change whenever the result of `make` could."""
         if (value := self.get(kind, name, sources)) is None:
-            self.put(kind, name, sources, value := make())
+            self.put(kind, name, sources, value := make(), most)
         return value
 
     def get(self, kind: str, name: object, sources: object) -> Any:
-        if not self._applies():
+        if not self.applies():
             return None
         path = self._folder / kind / str(name)
         try:
@@ -73,7 +76,7 @@ class Kept:
             return None
 
     def put(self, kind: str, name: object, sources: object, value: object, most: int = MOST_FILES) -> None:
-        if not self._applies():
+        if not self.applies():
             return
         arrays: list[pickle.PickleBuffer] = []
         pieces = [memoryview(pickle.dumps(value, 5, buffer_callback=arrays.append)), *(each.raw() for each in arrays)]

@@ -86,6 +86,7 @@ _SAMPLE_LINKS = 1000
 _MOST_DAYS_ON = 3650  # regions then grow too large to draw
 _FEWEST_KEPT = 20_000  # readings: a smaller record is worked through in a second or two
 _SEAM_SHARE = 0.1  # a seam is fitted to the same growth as a crevasse, so a link is left to one that holds its middle
+_MOST_LATEST = 3
 _STEP_M, _LEAST_TIMES = 500.0, 12
 
 
@@ -117,7 +118,7 @@ class Survey:
         self.max_slope_deg = scenario.ground.max_slope_deg if max_slope_deg is None else max_slope_deg
         self.record, self.log, self.drawn = run.record, scenario.readings, run.drawn
         hosts = run.machines.of_stake.tolist()
-        self._due_s = np.array([run.machines.first_s.get(host, np.inf) for host in hosts]) + GRACE_ROUNDS * self.round_s
+        self.due_s = np.array([run.machines.first_s.get(host, np.inf) for host in hosts]) + GRACE_ROUNDS * self.round_s
         self._held_readings = partial(held_readings, run, self.runs)
         self._published: dict[float, Published] = {}
         self._gone: dict[float, dict[str, bool]] = {}
@@ -252,15 +253,27 @@ class Survey:
             return stretched_stakes((then := self.at(t_s)).rates, then.places, then.m_per_day)
 
         if t_s not in self._stretched:
-            self._stretched[t_s] = self.kept.value("stretched", t_s, self._sources(t_s), find)
+            self._stretched[t_s] = self.kept.value("stretched", t_s, self.sources(t_s), find)
         return self._stretched[t_s]
 
     def seams_at(self, t_s: float) -> Seams:
+        """At a fixed search."""
         if t_s not in self._seams:
-            self._seams[t_s] = self.kept.value("seams", t_s, self._sources(t_s), lambda: self.at(t_s).seams.ever())
+            self._seams[t_s] = self.kept.value("seams", t_s, self.sources(t_s), lambda: self.at(t_s).seams.ever())
         return self._seams[t_s]
 
-    def _sources(self, t_s: float) -> object:
+    def seams_of(self, moment: "Moment") -> Seams:
+        """At any other time in the record. Those of its end are kept, for later commands and tomorrow's briefing."""
+        t_s, sources = moment.t_s, (self.sources(moment.t_s), self.links.digest(moment.t_s))
+        if (seams := self._seams.get(t_s) or self.kept.get("latest-seams", t_s, sources)) is None:
+            seams = moment.seams.ever()
+            if t_s == self.latest_s:
+                self._seams[t_s] = seams
+                self.kept.put("latest-seams", t_s, sources, seams, _MOST_LATEST)
+        return seams
+
+    def sources(self, t_s: float) -> object:
+        """Of whatever is made from the estimates and the sound readings up to then."""
         return self.past.mark(t_s), self.ranging.links.digest(t_s), self.ranging.sigma_m, self.sheet
 
     def date(self, t_s: float) -> str | None:
@@ -293,7 +306,7 @@ class Survey:
 
     def _with_the_unheard(self, stakes: Estimates, t_s: float) -> Estimates:
         """A stake with readings and no estimate had stopped before its machine was replaced. It may be anywhere."""
-        rows = np.setdiff1d(np.flatnonzero(np.maximum(self._due_s, self.planted_s) < t_s), stakes.stake)
+        rows = np.setdiff1d(np.flatnonzero(np.maximum(self.due_s, self.planted_s) < t_s), stakes.stake)
         if len(rows):
             known = self.links.counts_until(t_s) > 0
             rows = np.intersect1d(rows, np.append(self.links.a[known], self.links.b[known]))
@@ -465,7 +478,8 @@ class Moment:
         listed = shapely.union_all([each.hazard for each in crevasses])
         bars = [bar._replace(area=lifts.left_of(bar)) for bar in (*self._torn, *self._doubts(listed, inspected))]
         tears = bars[: len(self._torn)]
-        torn, forsaken = _united(tears), _united([bar for bar in tears if not bar.shows_a_gap])
+        torn, to_vanished = _united(tears), [bar for bar in tears if not bar.shows_a_gap]
+        forsaken = torn if len(to_vanished) == len(tears) else _united(to_vanished)
         gaping = _united([bar for bar in bars if bar.shows_a_gap])
         broken = shapely.union_all([gaping, *(bar.area for bar in bars if not bar.shows_a_gap)])
         doubted = shapely.union_all([broken, *map(lifts.left_of, self._unheard_bars)])
@@ -736,7 +750,7 @@ class Moment:
         last = self if self.t_s <= survey.latest_s else survey.at(survey.latest_s)
         found = {then_s: survey.seams_at(then_s) for then_s in search_times(last.t_s)}
         if last.t_s not in found:
-            found[last.t_s] = self.seams.ever() if last is self else survey.seams_at(last.t_s)
+            found[last.t_s] = survey.seams_of(last)
         found = {
             then_s: still_open(each, links, self.t_s, self._outran) for then_s, each in found.items() if len(each.pair)
         }

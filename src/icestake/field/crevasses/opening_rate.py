@@ -16,6 +16,8 @@ import shapely
 from scipy.sparse import csr_array
 from scipy.spatial.distance import cdist
 
+from icestake.kernel_cache import cached_kernel
+
 # Lengths, in long links:
 _BAND = 2.0  # to each side of the line
 _ROUGH_OVER, _SMOOTH_OVER = (1.15, 4.0), 2.5
@@ -27,6 +29,7 @@ _SHIFTS = np.linspace(-_UNSURE, _UNSURE, 13)
 _CARRIED = 0.5  # a slab that slid further has taken its crack to another place
 _STEP, _HALVES = 0.25, (0.6, 1.1, 1.8)  # between the short cracks that are tried, and from their middles to their tips
 _TURN = np.pi / 12
+_NONE, _ONE, _TWO = np.arange(3, dtype=np.float32)  # plain numbers would double a kernel's precision, and its time
 _MOST_STAKES = 300
 _SWAP_GAIN = 4.0  # in noise variances: what moving a stake to the other bank must explain
 _MODEL_ERROR = 0.002  # metres, or metres a day: no link is surer than this
@@ -316,7 +319,7 @@ def relocate(banks: Banks, flow: Flow) -> shapely.LineString:
     opening = banks.opening
     for shrink in (1, 1, 0.5):
         precision, pull = (part.astype(np.float32) for part in flow.precision(flow.fit(opening)[2]))
-        motions = straight_motions(cracks, banks.xy)
+        motions = np.ascontiguousarray(straight_motions(cracks, banks.xy).T)
         own = ((motions @ precision) * motions).sum(axis=1)
         best = (motions @ pull / np.sqrt(np.abs(own) + 1e-4 * own.max() + 1e-12)).argmax()
         crack, opening = cracks[best], motions[best].reshape(2, -1).T.astype(float)
@@ -327,12 +330,23 @@ def relocate(banks: Banks, flow: Flow) -> shapely.LineString:
 
 
 def straight_motions(cracks: np.ndarray, xy: np.ndarray) -> np.ndarray:
-    """For each row of x, y, angle and half-length: how the points move in x, and then in y."""
-    x, y, angle, half_m = (cracks - (*xy[0], 0, 0)).astype(np.float32).T[..., None]
-    own_x, own_y = (xy - xy[0]).astype(np.float32).T
-    dx, dy, cos, sin = own_x - x, own_y - y, np.cos(angle), np.sin(angle)
-    parting = _parting(dx * cos + dy * sin, dy * cos - dx * sin, half_m)
-    return np.hstack([-sin * parting, cos * parting])
+    """A column for each row of x, y, angle and half-length: how the points move in x, and then in y."""
+    x, y, angle, half_m = np.array((cracks - (*xy[0], 0, 0)).T, np.float32, order="C")
+    motions = np.empty((2 * len(xy), len(cracks)), np.float32)
+    _move(np.array(xy - xy[0], np.float32, order="C"), x, y, np.cos(angle), np.sin(angle), half_m, motions)
+    return motions
+
+
+@cached_kernel(nogil=True, error_model="numpy")
+def _move(
+    xy: np.ndarray, x: np.ndarray, y: np.ndarray, cos: np.ndarray, sin: np.ndarray, half_m: np.ndarray, out: np.ndarray
+) -> None:
+    for point in range(len(xy)):
+        own_x, own_y, in_x, in_y = xy[point, 0], xy[point, 1], out[point], out[len(xy) + point]
+        for at in range(len(x)):
+            dx, dy = own_x - x[at], own_y - y[at]
+            parting = _parting(dx * cos[at] + dy * sin[at], dy * cos[at] - dx * sin[at], half_m[at])
+            in_x[at], in_y[at] = -sin[at] * parting, cos[at] * parting
 
 
 def measure(banks: Banks, links: Links, others: Sequence[shapely.LineString]) -> Gape:
@@ -362,9 +376,11 @@ def _opening(line: shapely.LineString, xy: np.ndarray, scale_m: float, tip: floa
     return normal * _parting(at_m - line.length / 2, off_m, line.length / 2 + tip * scale_m)[:, None], off_m
 
 
+@cached_kernel(nogil=True, error_model="numpy")
 def _parting(along_m: np.ndarray, off_m: np.ndarray, half_m: np.ndarray | float) -> np.ndarray:
     """As in an elastic crack, the gap is an ellipse, and the motion fades with distance."""
-    return np.copysign(np.sqrt(np.maximum(1 - (along_m / half_m) ** 2, 0)), off_m) / (2 + (off_m / half_m) ** 2 / 2)
+    along, off = along_m / half_m, off_m / half_m
+    return np.copysign(np.sqrt(np.maximum(_ONE - along * along, _NONE)), off_m) / (_TWO + off * off / _TWO)
 
 
 def _motions(opening: np.ndarray) -> np.ndarray:

@@ -27,7 +27,7 @@ class ShortCracks:
     def __init__(self, xy: np.ndarray, a: np.ndarray, b: np.ndarray) -> None:
         """For the links between these rows of `xy`."""
         unit = ((xy[b] - xy[a]) / np.hypot(*(xy[b] - xy[a]).T)[:, None]).astype(np.float32)
-        self._effects = stretching(a, b, unit, len(xy)) @ straight_motions(_CRACKS, xy).T  # by link and crack
+        self._effects = stretching(a, b, unit, len(xy)) @ straight_motions(_CRACKS, xy)  # by link and crack
         self._squares = self._effects**2
         self._smooth = smooth_columns(Window(xy[a], xy[b], np.zeros(len(a)), np.ones(len(a))))
 

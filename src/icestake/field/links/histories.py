@@ -2,6 +2,7 @@
 
 import hashlib
 from dataclasses import KW_ONLY, dataclass, replace
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -44,6 +45,15 @@ class Histories:
 
     def digest(self, t_s: float) -> bytes:
         """Of all that was known by then."""
+        if t_s not in self._digests:
+            self._digests[t_s] = self._digest(t_s)
+        return self._digests[t_s]
+
+    @cached_property
+    def _digests(self) -> dict[float, bytes]:
+        return {}
+
+    def _digest(self, t_s: float) -> bytes:
         known = self.without(self.unknown_at(t_s) & (self.known_s <= t_s)) if self.late_s.any() else self
         counts, digests = known.counts_until(t_s), self.pairs.astype(np.uint64)
         bits = tuple(column.view(f"u{column.itemsize}") for column in known._readings(slice(None))[:4])

@@ -1,5 +1,6 @@
 """How fast each link is lengthening. Its fixed bias drops out of a slope; wild readings and changes of pace do not."""
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -29,6 +30,7 @@ _WILD_SIGMAS = 5.0
 _TURNING_SLACK = 1.3  # for the error of the published velocities
 _SAME_KINK_S = 3 * DAY_S  # one link dates a change of pace no better
 _NOISE_SAMPLE = 500_000
+_NOISE_STEP = 1.02  # a season's is known only in such steps, or each new reading would outdate all that is kept
 _LONGEST = 1.5  # in radio ranges: any longer reading is wild
 
 
@@ -218,4 +220,8 @@ def _noise(links: Histories, sheet_sigma_m: float) -> float:
         sigma_m = 1.4826 * float(
             np.median(np.abs(off_m) / np.sqrt(1 / own + late**2 / after + (1 - late) ** 2 / before))
         )
-    return max(sigma_m, 0.005)
+    sigma_m = max(sigma_m, 0.005)
+    if len(t_s) > _NOISE_SAMPLE and np.ptp(t_s) > DAY_S:
+        unit_m = sheet_sigma_m or 1.0  # a true sheet then lies in the middle of a step
+        return unit_m * _NOISE_STEP ** round(math.log(sigma_m / unit_m, _NOISE_STEP))
+    return sigma_m

@@ -113,9 +113,22 @@ def _covariance(windows: Windows, flow: _Flow) -> np.ndarray:
     """
     a, b, span_m, _, weight = windows
     turned = _PLACE_M * weight * (span_m / np.abs(span_m) - flow.was)
-    a_to_b = (a[:, :, None] == b[:, None]).astype(int)
-    shared = (a[:, :, None] == a[:, None]) - a_to_b - a_to_b.mT + (b[:, :, None] == b[:, None])
-    return np.eye(a.shape[1]) + shared * (turned[:, :, None] * turned[:, None].conj()).real
+    _share_errors(a, b, turned, covariance := np.zeros((*a.shape, a.shape[1])))
+    return covariance
+
+
+@cached_kernel(nogil=True)
+def _share_errors(a: np.ndarray, b: np.ndarray, turned: np.ndarray, covariance: np.ndarray) -> None:
+    for window in range(len(a)):
+        own_a, own_b, own = a[window], b[window], turned[window]
+        for one in range(len(own)):
+            for other in range(one + 1):
+                shared = int(own_a[one] == own_a[other]) + int(own_b[one] == own_b[other])
+                shared -= int(own_a[one] == own_b[other]) + int(own_b[one] == own_a[other])
+                if shared != 0:
+                    both = shared * (own[one] * own[other].conjugate()).real
+                    covariance[window, one, other] = covariance[window, other, one] = both
+            covariance[window, one, one] += 1
 
 
 def _motions(windows: Windows) -> np.ndarray:

@@ -89,8 +89,8 @@ def level_m(
     Given their noise, those that lie a step from the last are left out.
     """
     rows = stop[:, None] - np.arange(1, _LEVEL_READINGS + 1)
-    rows = np.where(rows >= start[:, None], rows, -1)
-    weights, ranges_m = np.append(links.results, 0)[rows], np.append(links.range_m, 0)[rows]
+    is_read, (weights, ranges_m) = rows >= start[:, None], np.zeros((2, *rows.shape))
+    weights[is_read], ranges_m[is_read] = links.results[rows[is_read]], links.range_m[rows[is_read]]
     weights *= np.abs(ranges_m - ranges_m[:, :1]) < STEP_SIGMAS * sigma_m
     results = np.where(weights.any(axis=1), weights.sum(axis=1), np.nan)
     return (weights * ranges_m).sum(axis=1) / results, results

@@ -11,6 +11,7 @@ import shapely
 from icestake.field.cores import results_on_cores
 from icestake.field.crevasses.inventory import Crevasse
 from icestake.field.ground import Ground
+from icestake.field.map.earlier import earlier_ground
 from icestake.field.survey import Moment, Survey
 from icestake.world.run_folder import load_run_scenario
 
@@ -73,7 +74,7 @@ def draw_frames(survey: Survey, times_s: list[float], step: Callable[[str], None
     crevasses = survey.inventory.replay(*zip(*(moment.search for moment in moments), strict=True))
     newest = Frame(moments[-1], moments[-1].ground(crevasses[-1]), crevasses[-1])  # it reads all that the others share
     each_s, count = _STAKE_S * len(survey.planted_s), len(moments) - 1
-    grounds = results_on_cores(lambda at: moments[at].ground(crevasses[at]), range(count), each_s)
+    grounds = results_on_cores(lambda at: earlier_ground(moments[at], crevasses[at]), range(count), each_s)
     frames = []
     for frame in map(Frame, moments, grounds, crevasses):
         step("drawing zones")

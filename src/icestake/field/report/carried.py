@@ -45,7 +45,7 @@ def write_briefing(
         way.unlink(missing_ok=True)
     except OSError as error:
         raise UserError(f"cannot write the briefing to {out}: {error.strerror}") from error
-    office_file(survey, ground).save(bars)
+    office_file(survey, (moment, ground)).save(bars)
     write_page(page, f"Briefing: {survey.name}", _parts(moment, ground, found, trip, until_s, refusal))
     if not (trip and trip.way):
         return [page, bars]

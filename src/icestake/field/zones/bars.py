@@ -97,8 +97,14 @@ def pockets(barred: shapely.Geometry, xy: np.ndarray, range_m: float) -> shapely
 
 def bars_over(ground: shapely.Geometry, links: Histories, xy: np.ndarray) -> list[Bar]:
     """For ground whose only evidence is the growth of the links on it."""
-    middles = (xy[links.a] + xy[links.b]) / 2
-    return [Bar(each, -np.inf, np.flatnonzero(shapely.contains_xy(each, *middles.T))) for each in polygons_of(ground)]
+    x, y = np.ascontiguousarray((xy[links.a] + xy[links.b]).T) / 2
+
+    def links_on(area: shapely.Polygon) -> np.ndarray:
+        west, south, east, north = area.bounds
+        near = np.flatnonzero((west <= x) & (x <= east) & (south <= y) & (y <= north))
+        return near[shapely.contains_xy(area, x[near], y[near])]
+
+    return [Bar(each, -np.inf, links_on(each)) for each in polygons_of(ground)]
 
 
 def amid(bars: Sequence[Bar], ground: shapely.Geometry) -> list[Bar]:

@@ -12,7 +12,8 @@ import numpy as np
 import shapely
 from scipy.spatial import cKDTree
 
-from icestake.field.crevasses.drift import SLACK_M, Drift
+from icestake.field.crevasses.drift import Drift
+from icestake.field.crevasses.drift_steps import SLACK_M
 from icestake.field.ground import Seen
 from icestake.field.past import Past
 from icestake.field.shapes import outlines, polygons_of

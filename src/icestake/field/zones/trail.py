@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Callable, Sequence
-from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -10,7 +9,8 @@ import shapely
 from scipy.spatial import cKDTree
 
 from icestake.field.crevasses.detect import places_of
-from icestake.field.crevasses.drift import SLACK_M, Drift, swept
+from icestake.field.crevasses.drift import Drift, swept
+from icestake.field.crevasses.drift_steps import SLACK_M
 from icestake.field.crevasses.searches import Published
 from icestake.record.estimates import Estimates
 from icestake.stake.ports import DAY_S
@@ -144,8 +144,5 @@ class Trail(NamedTuple):
         return placed[cKDTree(self.places[stop][placed]).query(xy, range(1, min(_CARRIERS, len(placed)) + 1))[1]]
 
     def _drift(self, stakes: np.ndarray, stop: int) -> Drift:
-        start = self.places[stop][stakes]
-        drift = Drift.none(start)
-        for (from_s, to_s), xy in zip(pairwise(self.times_s[stop:]), self.places[stop + 1 :], strict=True):
-            drift = drift.after((to_s - from_s) / DAY_S, xy[stakes] - start, self.m_per_day, np.zeros(2))
-        return drift
+        track = np.array([xy.take(stakes, axis=0) for xy in self.places[stop:]])
+        return Drift.none(track[0]).along(np.diff(self.times_s[stop:]) / DAY_S, track[1:] - track[0], self.m_per_day)
