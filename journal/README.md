@@ -25,11 +25,12 @@ These twenty shaped today's design. Read them in this order.
 - [The office hears by sweeps](office/the-sweep.md). Words merge on their way to a gateway, and only changes travel whole.
 - [The receiver acknowledges](readings/who-acknowledges.md). A reading counts once it is on two disks.
 - [One key, one reading, with no coordinator](hosts/keys-across-hosts.md). Most of five machines grant each key.
-- [A table of cases, and rates for the tests that luck decides](project/a-table-of-cases-and-rates.md). Tests judge the record, and luck is held to a rate.
+- [A table of cases, and rates for the tests that luck decides](project/a-table-of-cases-and-rates.md). Tests judge the record, and a draw changes only their luck.
 - [Limits of any design, and what holds in their place](project/limits-of-any-design.md). A harm is a bug unless no design could avoid it.
 
 ## Targets, structure and testing
 
+- [A rate excused broken promises, so each draw is now a test](project/a-rate-excused-broken-promises.md)
 - [A table of cases, and rates for the tests that luck decides](project/a-table-of-cases-and-rates.md)
 - [A test judged a handheld while its hosts stopped](project/a-test-judged-a-handheld-while-its-hosts-stopped.md)
 - [After a second whole run of the main job](project/after-a-second-whole-run.md)
@@ -57,6 +58,7 @@ These twenty shaped today's design. Read them in this order.
 - [The floors of the open share](project/the-floors-of-the-open-share.md)
 - [The main job and its target](project/main-job.md)
 - [The scoreboard](project/the-scoreboard.md)
+- [The visitor's test tried again until it had ground](project/a-visitor-that-tried-again.md)
 - [Two faults that only the full survey showed](project/what-only-the-full-survey-showed.md)
 - [Two faults under the libraries' lowest versions](project/faults-under-the-lowest-versions.md)
 - [What bookings, sweeps and findings gained, cost and left](project/after-bookings-and-sweeps.md)
@@ -81,6 +83,7 @@ These twenty shaped today's design. Read them in this order.
 - [A span's bend has two witnesses](localization/a-spans-bend-has-two-witnesses.md)
 - [A sprint to the first map](localization/a-sprint-to-the-first-map.md)
 - [A spur that would not fall quiet](localization/a-spur-that-would-not-fall-quiet.md)
+- [A stake that was replanted in the first round trusted its stored links](localization/replanted-in-the-first-round.md)
 - [A wiped district took its mirror image](localization/a-mirror-behind-unranged-stakes.md)
 - [Aligned particles, against reweighted BP and covariance intersection](localization/aligned-particles-against-reweighting-and-intersection.md)
 - [An obstacle at a neck, and loose places near a move](localization/an-obstacle-at-a-neck.md)
@@ -140,6 +143,7 @@ These twenty shaped today's design. Read them in this order.
 - [A late receiver's beacon starved](receivers/a-late-receivers-beacon-starved.md)
 - [A mark checks each receiver](receivers/marks.md)
 - [A new fleet uses no receiver that a mark has never proven](receivers/a-new-fleet-uses-no-unmarked-receiver.md)
+- [A new stake used a receiver that no mark had proven](receivers/a-new-stake-passed-for-a-wiped-one.md)
 - [A receiver needs a witness](receivers/a-receiver-needs-a-witness.md)
 - [A receiver resumed from its own echo](receivers/a-receiver-resumed-from-its-own-echo.md)
 - [A receiver that vouched for nothing](receivers/a-receiver-that-vouched-for-nothing.md)
@@ -150,6 +154,7 @@ These twenty shaped today's design. Read them in this order.
 - [A vague partner](receivers/a-vague-partner.md)
 - [A wrong receiver among three or four](receivers/protection-levels.md)
 - [All receivers locked out](receivers/all-receivers-locked-out.md)
+- [An older mark replaced a newer one](receivers/an-older-mark-replaced-a-newer.md)
 - [Baselines are sharper than they say, and three receivers still stay closed](receivers/baselines-are-sharper-than-they-say.md)
 - [Doubting a receiver](receivers/receiver-integrity.md)
 - [Few proven receivers need no doubt](receivers/few-proven-receivers.md)
@@ -333,6 +338,7 @@ These twenty shaped today's design. Read them in this order.
 - [A cursor without memory](readings/a-cursor-without-memory.md)
 - [A dead stake's readings had one copy for 22 hours](readings/a-dead-stakes-readings-had-one-copy.md)
 - [A dense crowd on a slow channel lost readings to old disks and a wipe](readings/old-disks-on-a-slow-channel.md)
+- [A disk that was lost in the first round was never refilled](readings/a-disk-lost-in-the-first-round.md)
 - [A disk's slots had no checksum](readings/slots-had-no-checksum.md)
 - [A field log's row had a reading that only bystanders knew](readings/a-row-that-only-bystanders-knew.md)
 - [A field log's row has one name](readings/a-row-has-one-name.md)
@@ -350,6 +356,7 @@ These twenty shaped today's design. Read them in this order.
 - [A refusal outlived its collection](readings/a-refusal-outlived-its-collection.md)
 - [A row of a field log was stored twice](readings/a-row-stored-twice.md)
 - [A stake booted on a damaged log, and wrote over sound commits](readings/a-boot-on-a-damaged-log.md)
+- [A stake's past is decided once, at boot](readings/a-stakes-past-is-decided-once.md)
 - [A submission had one copy for 22 hours](readings/a-submission-had-one-copy-for-a-day.md)
 - [A torn block took a synced commit, and damage to the last one passed for a power cut](readings/a-torn-block-took-a-synced-commit.md)
 - [A wiped stake refused a reading that it was about to get back](readings/a-wiped-stake-refused-its-own-reading.md)
@@ -389,6 +396,7 @@ These twenty shaped today's design. Read them in this order.
 
 ## Many machines
 
+- [1,000 hosts on 63 machines](hosts/a-thousand-hosts-on-sixty-three-machines.md)
 - [1,000 hosts on sixteen machines](hosts/a-thousand-hosts-on-sixteen-machines.md)
 - [1,000 hosts on twelve machines](hosts/a-thousand-hosts-on-twelve-machines.md)
 - [`--data` folders that were not found, were shared, or were full](hosts/data-folders-lost-shared-and-full.md)
@@ -403,6 +411,7 @@ These twenty shaped today's design. Read them in this order.
 - [`retire` and `replace` ousted machines that still ran](hosts/ousting-machines-that-still-ran.md)
 - [`run` kept each reading in one file](hosts/twins-under-run.md)
 - [`run` resumes, and a cluster's pace still cannot change](hosts/changing-the-pace.md)
+- [`status` deafened a busy host](hosts/status-deafened-a-busy-host.md)
 - [`status` was quadratic in folders](hosts/status-was-quadratic-in-folders.md)
 - [`submit` said "refused" while its host restarted](hosts/refused-while-restarting.md)
 - [A `chmod` passed for a restore](hosts/a-chmod-passed-for-a-restore.md)
@@ -411,12 +420,14 @@ These twenty shaped today's design. Read them in this order.
 - [A claim counted a vote that had gone with its home's disk](hosts/a-vote-from-a-lost-disk.md)
 - [A damaged office crashed its host at the run's end](hosts/a-damaged-office-crashed-its-host.md)
 - [A damaged part of `acks/` kept a host down](hosts/a-damaged-part-keeps-a-host-down.md)
+- [A dead machine took its alarms with it, and a bar lifted](hosts/a-dead-machine-took-its-alarms.md)
 - [A file that is unreadable at both ends keeps its host down](hosts/a-wholly-unreadable-file-keeps-a-host-down.md)
 - [A folder notes which bytes of its logs it has recorded](hosts/what-a-folder-recorded-of-its-log.md)
 - [A full `--data` disk kept acknowledgements in memory, and a stop dropped them](hosts/acknowledgements-on-a-full-data-disk.md)
 - [A full disk ended a host at the sync of a folder](hosts/a-full-disk-at-a-folders-sync.md)
 - [A full disk ended a host](hosts/a-full-disk-ended-a-host.md)
 - [A gap that filled itself released readings that no other machine had](hosts/a-gap-that-filled-itself-was-released.md)
+- [A host is ousted only on a verdict that has stood still](hosts/a-verdict-that-has-stood-still.md)
 - [A host starts before it has read its history](hosts/starting-before-the-history-is-read.md)
 - [A host that had lost RUN asked for its disks' room again](hosts/room-was-asked-for-twice.md)
 - [A host that was run again overwrote its saved disks](hosts/rerun-overwrote-the-dump.md)
@@ -446,17 +457,24 @@ These twenty shaped today's design. Read them in this order.
 - [A replaced rack ran on](hosts/a-replaced-rack-ran-on.md)
 - [A requeued job started on empty disks, though RUN held every reading](hosts/logs-in-the-run-were-never-read-back.md)
 - [A restart dropped a `crs` that was added to the run's scenario](hosts/a-restart-dropped-an-added-crs.md)
+- [A restart made a host forget that it lacked its readings](hosts/a-restart-forgot-what-a-host-was-owed.md)
 - [A restart without its disks forgot where they were](hosts/a-mistyped-data-folder.md)
 - [A restarted host revived flat stakes](hosts/flat-stakes-were-revived.md)
 - [A second stall starved some slots](hosts/a-second-stall-starved-some-slots.md)
 - [A slow load looked like a late launch](hosts/a-slow-load-looked-like-a-late-launch.md)
+- [A stake that was a second late broke `honest`](hosts/a-slow-stake-broke-honest.md)
 - [A submission that was called saved was dropped](hosts/a-saved-submission-was-dropped.md)
 - [A submission was confirmed on too few copies](hosts/submissions-on-too-few-copies.md)
+- [A successor was ousted while it loaded](hosts/a-successor-was-ousted-while-it-loaded.md)
 - [A waiting `retire` undid a replacement](hosts/a-waiting-retire-undid-a-replacement.md)
 - [Acknowledgements waited for a copy of the whole log](hosts/a-new-keeper-vouches-at-once.md)
+- [After a power cut, the others drowned the last hosts to return](hosts/the-last-hosts-to-return-were-drowned.md)
+- [After a restart of a wiped host, flat batteries were full again](hosts/a-restart-refilled-flat-batteries.md)
+- [After a restart of a wiped host, spares ousted the keepers of its only copies](hosts/spares-ousted-the-only-copies.md)
 - [After a run's end, `submit` called a stored reading refused](hosts/a-backup-passed-for-proof-after-the-end.md)
 - [After an upgrade a host refused its own folder](hosts/upgrade-refused-its-own-folder.md)
 - [After an upgrade a host refused the scenario of its own run](hosts/a-run-whose-scenario-is-now-refused.md)
+- [All that closes ground goes into the host's log](hosts/all-that-closes-ground-is-in-the-log.md)
 - [An empty host opened its ground before it had its readings back](hosts/an-empty-host-opened-its-ground.md)
 - [An I/O error while disks were copied ended a host](hosts/an-io-error-while-disks-were-copied.md)
 - [An old `--data` folder replaced a lone host's newer disks](hosts/an-old-data-folder-replaced-newer-disks.md)
@@ -489,12 +507,14 @@ These twenty shaped today's design. Read them in this order.
 - [One bad bit cost the rest of a journal](hosts/one-bad-bit-in-a-journal.md)
 - [One bad bit in a host's votes stopped every new key](hosts/damaged-votes-stopped-every-key.md)
 - [One copy of a disk hid the others](hosts/one-copy-hid-the-others.md)
+- [One host's full `--data` hid a gap](hosts/a-full-data-disk-hid-a-gap.md)
 - [One key, one reading, with no coordinator](hosts/keys-across-hosts.md)
 - [Only 34% of stakes were usable after three of eight hosts were retired](hosts/a-third-usable-after-three-retirements.md)
 - [Overload passed for death, and left lasting traffic](hosts/overload-passed-for-death.md)
 - [Packets that were slow renewed a retired host's lease](hosts/late-gossip-renewed-a-lease.md)
 - [Paused clients held every reply](hosts/paused-clients-held-every-reply.md)
 - [Readings counted as held back for good](hosts/held-back-for-good.md)
+- [Readings that came back after a restart never reached the record](hosts/a-gap-filled-after-a-restart-missed-the-record.md)
 - [Readings were repaired by a path for each pair of stores](hosts/one-reconciliation.md)
 - [Rebooted homes vouched for each other, and a dead host could not be given up](hosts/retiring-hosts.md)
 - [Recorded packets and frames were taken again](hosts/recorded-packets.md)
@@ -506,7 +526,11 @@ These twenty shaped today's design. Read them in this order.
 - [Spares on forty machines](hosts/spares-on-forty-machines.md)
 - [Spares take over a dead machine, under leases](hosts/spares-and-leases.md)
 - [Stand-ins kept their copies for good](hosts/stand-ins-kept-their-copies.md)
+- [Takeovers lost a recorded hazard](hosts/takeovers-lost-a-recorded-hazard.md)
 - [The disks that a stop saved were trusted too little, and too long](hosts/disks-saved-at-a-stop.md)
+- [The first hosts of a partition were ousted](hosts/the-first-hosts-of-a-partition-were-ousted.md)
+- [The last hosts to return from a partition were ousted](hosts/the-last-hosts-to-return-were-ousted.md)
+- [The most-asked host lost its lease](hosts/the-most-asked-host-lost-its-lease.md)
 - [The refusal of a key rested on mere votes](hosts/a-refusal-rested-on-mere-votes.md)
 - [Three things that a host assumed of its machine](hosts/three-assumptions-about-machines.md)
 - [Two machines ran one host's stakes](hosts/two-machines-ran-one-hosts-stakes.md)
@@ -521,6 +545,7 @@ These twenty shaped today's design. Read them in this order.
 - [A pause used up a stake's promised wake](engines/a-wake-that-a-pause-used-up.md)
 - [A season's record](engines/a-seasons-record.md)
 - [A stake held its dead air's port](engines/a-stake-held-its-dead-airs-port.md)
+- [A stake's cost grew with its logs](engines/a-stakes-cost-grew-with-its-logs.md)
 - [A stake's process grew past its limit](engines/a-stake-grew.md)
 - [A thin record showed a vanished stake late](engines/a-thin-record-shows-a-vanished-stake-late.md)
 - [A whole season of fourteen stakes, and three parts of larger ones](engines/a-whole-season-of-fourteen-stakes.md)
@@ -543,6 +568,7 @@ These twenty shaped today's design. Read them in this order.
 - [Staggered wakes, in eight slots](engines/staggered-wakes.md)
 - [The estimator's hot path](engines/the-hot-path.md)
 - [The sim deleted users' files](engines/the-sim-deleted-users-files.md)
+- [The sim's workers waited](engines/the-sims-workers-waited.md)
 - [The world's randomness is hashed, not streamed](engines/hashed-randomness.md)
 - [Ticks, meetings and brief wakes](engines/ticks-and-brief-wakes.md)
 - [Two small seasons, and where the battery goes](engines/two-small-seasons.md)
@@ -550,6 +576,9 @@ These twenty shaped today's design. Read them in this order.
 - [What goes wrong only after a long time](engines/long-runs.md)
 - [Where a battery goes](engines/where-a-battery-goes.md)
 - [Where the CPU goes in a whole run](engines/where-the-cpu-goes.md)
+- [Where the time goes at 0.11.0](engines/where-the-time-goes-at-0.11.0.md)
+- [Where the time goes with the compiled stake](engines/where-the-time-goes-after-compiling.md)
+- [Work that a wake has no use for](engines/work-that-a-wake-has-no-use-for.md)
 
 ## The record and its checks
 
@@ -587,6 +616,7 @@ These twenty shaped today's design. Read them in this order.
 - [One flat battery voided `recovery`](checking/a-flat-battery-voided-recovery.md)
 - [The central bound: exact marginals, shared errors and proven mirrors](checking/central-bound.md)
 - [The ideal observer did not start](checking/the-ideal-observer-did-not-start.md)
+- [The main job printed "missed: nothing" with `recovery` broken](checking/the-main-job-excused-recovery.md)
 - [The promises of 0.9.0, against clients' histories](checking/the-promises-of-0.9.0.md)
 - [The scripts of the finds against 0.10.0, replayed](checking/this-rounds-finds-replayed.md)
 - [Three maps against the true gaps](checking/three-maps-against-true-gaps.md)
@@ -646,6 +676,7 @@ These twenty shaped today's design. Read them in this order.
 - [False `opening` alarms in crowds](crevasses/false-openings-in-crowds.md)
 - [False `opening` alarms piled up on real velocities](crevasses/false-openings-on-rough-ice.md)
 - [Finding crevasses](crevasses/crevasse-detection.md)
+- [Full cards on one bank hid a gap](crevasses/full-cards-hid-a-gap.md)
 - [Gaps beside a crevasse were taken off its width](crevasses/neighbours-hid-a-gaps-width.md)
 - [Gaps of a metre that no step showed were clear](crevasses/no-gap-of-a-metre-is-clear.md)
 - [Gaps that the central map left clear](crevasses/gaps-in-slow-logs.md)
@@ -699,6 +730,7 @@ These twenty shaped today's design. Read them in this order.
 - [A route depended on the order of the folders](routes/folders-with-different-ground.md)
 - [A stake that could be anywhere stood on clear ground](routes/a-stake-that-could-be-anywhere.md)
 - [A time far past the record](routes/a-time-far-past-the-record.md)
+- [A track broke over a hazard](routes/a-track-broke-over-a-hazard.md)
 - [A watched page that was left in the past took no news](routes/a-page-left-in-the-past-took-no-news.md)
 - [An export over an open GeoPackage kept the old zones](routes/export-over-an-open-geopackage.md)
 - [An inspection lifted bars that were newer than the visit](routes/an-inspection-lifted-newer-bars.md)
@@ -733,8 +765,16 @@ These twenty shaped today's design. Read them in this order.
 
 ## Hazards, reports, briefings and upkeep
 
+- ["North" was the grid's, which can be south](survey/north-was-the-grids.md)
+- [`status --at` listed later hazards and write-offs](survey/status-listed-later-events.md)
+- [`upkeep --fleet` stopped half way](survey/upkeep-stopped-half-way.md)
+- [A briefing sent a crew to an island of clear ground](survey/a-briefing-named-an-island.md)
 - [A recorded hazard rides with the ice](survey/a-hazard-rides-with-the-ice.md)
+- [A second report destroyed a QGIS project](survey/a-report-replaced-a-qgis-project.md)
+- [A write-off outlasted its stake's first word](survey/a-write-off-outlasted-a-stakes-return.md)
+- [Daily rows left midnight after summer time](survey/midnight-after-summer-time.md)
 - [Intervals for the client: strain, velocity, length and daily growth](survey/intervals-for-the-client.md)
+- [One waypoint stood for three moulins](survey/one-waypoint-for-three-moulins.md)
 - [What a team carries](survey/what-a-team-carries.md)
 - [Where to plant next, and writing off the dead](survey/where-to-plant-next.md)
 
@@ -744,6 +784,7 @@ These twenty shaped today's design. Read them in this order.
 - [A crowd's listener stood on clear ground](handhelds/a-listener-that-no-drawer-knew.md)
 - [A day switched off ended a handheld's saved hazards](handhelds/saved-hazards-ended-by-time-alone.md)
 - [A doubt that waited ten rounds](handhelds/a-doubt-that-waited-ten-rounds.md)
+- [A failed write at boot hid that a card was an old copy](handhelds/a-failed-write-hid-an-old-copy.md)
 - [A full log's links kept looking like a new gap](handhelds/a-full-log-was-startled-for-good.md)
 - [A gap that opened at once never reached a handheld](handhelds/sudden-gaps-on-handhelds.md)
 - [A gap that was judged after its ground was drawn](handhelds/a-gap-judged-after-its-ground-was-drawn.md)
@@ -752,6 +793,7 @@ These twenty shaped today's design. Read them in this order.
 - [A handheld out of earshot forgot its crevasses](handhelds/crevasses-were-forgotten-out-of-earshot.md)
 - [A handheld showed ground that nobody was watching](handhelds/only-watched-ground-is-clear.md)
 - [A handheld showed ground whose news could not reach it](handhelds/ground-whose-news-could-not-come.md)
+- [A handheld skipped the turn of a way that came back on itself](handhelds/a-way-that-came-back-on-itself.md)
 - [A handheld that no stake heard trusted its lease](handhelds/a-lease-that-nobody-granted.md)
 - [A handheld watched only the ends of a Garmin route](handhelds/half-a-garmin-route-was-watched.md)
 - [A handheld with a slow clock dropped the stakes' alerts in silence](handhelds/a-wrong-clock-dropped-the-news.md)
@@ -770,7 +812,9 @@ These twenty shaped today's design. Read them in this order.
 - [A way stayed open round the end of a tear](handhelds/a-neck-beside-a-tear.md)
 - [A wipe hid a gap after a day](handhelds/a-wipe-hid-a-gap-after-a-day.md)
 - [An emulated handheld took late frames for fresh](handhelds/late-frames-passed-for-fresh.md)
+- [An inspection never ended on a handheld](handhelds/an-inspection-never-ended.md)
 - [An old disk is a long outage](handhelds/an-old-disk-is-a-long-outage.md)
+- [An older file from the same import took a hazard away](handhelds/an-older-file-took-a-hazard-away.md)
 - [An unsafe handheld stood among regions that missed](handhelds/a-handheld-among-regions-that-missed.md)
 - [An unusable stake stood on clear ground for an hour, with no fault](handhelds/a-stake-that-never-gave-a-word.md)
 - [Bookings and sweeps](handhelds/bookings-and-sweeps.md)
@@ -778,13 +822,17 @@ These twenty shaped today's design. Read them in this order.
 - [Gaps that opened while nobody could say so](handhelds/a-gap-that-opened-in-a-pause.md)
 - [Getting the map to a team by radio](handhelds/map-by-radio.md)
 - [Handhelds show clear ground over restarted stakes](handhelds/handhelds-after-restarts.md)
+- [Last season's file lifted a handheld's bars](handhelds/last-seasons-file-lifted-the-bars.md)
 - [Listeners pool their silence](handhelds/listeners-pool-their-silence.md)
 - [Moves and gaps waited for a calm survey's slow watch](handhelds/a-lease-that-ranges.md)
 - [New settings moved the map's grid under its bars](handhelds/new-settings-moved-the-grid.md)
 - [News of a hazard stopped at stakes that were still settling](handhelds/hazards-stopped-at-busy-stakes.md)
 - [News that keeps its deadline](handhelds/news-that-keeps-its-deadline.md)
 - [Old maps that passed for new](handhelds/old-maps-that-passed-for-new.md)
+- [One added stake made the office's file foreign](handhelds/an-added-stake-made-the-offices-file-foreign.md)
 - [One dead stake and a restart closed a survey for good](handhelds/a-dead-stakes-place-was-forgotten.md)
+- [One flipped bit made a wiped stake forget its wipe](handhelds/a-damaged-slot-ended-a-doubt.md)
+- [One stake that never published emptied the file of bars](handhelds/one-silent-stake-emptied-the-file.md)
 - [Restarts and wipes made the stakes forget a crevasse](handhelds/bars-that-only-memory-held.md)
 - [Sixteen more surveys with gaps](handhelds/sixteen-more-surveys-with-gaps.md)
 - [Slow gaps of 2 m were clear by radio alone](handhelds/slow-gaps-were-clear-by-radio.md)
@@ -824,6 +872,7 @@ These twenty shaped today's design. Read them in this order.
 - [A reader saw two moments of an office](office/a-reader-met-two-imports.md)
 - [A real stake started on unsafe settings](office/unsafe-settings-started.md)
 - [A real stake's first start needed 410 MB](office/memory-of-the-first-start.md)
+- [A rebuilt or half copied office lost its hazards](office/a-rebuilt-office-lost-its-hazards.md)
 - [A replacement took no notice](office/a-replacement-took-no-notice.md)
 - [A restored folder gave a notice's number twice](office/a-restored-folder-reused-a-number.md)
 - [A restored folder got ahead of its fleet](office/a-restored-folder-got-ahead.md)
@@ -833,6 +882,8 @@ These twenty shaped today's design. Read them in this order.
 - [A resumed real stake took old frames for news](office/old-frames-after-a-pause.md)
 - [A route that had returned stood idle](office/a-returned-route-stood-idle.md)
 - [A second notice before the start dropped the first](office/notices-before-the-start.md)
+- [A simulated office was merged into the real one](office/a-forecast-joined-the-real-office.md)
+- [A slow clock made a week-old office current](office/a-slow-clock-made-an-old-office-current.md)
 - [A stake handed over to a release that could not start it](office/a-release-that-could-not-start.md)
 - [A stake that booted with a fast clock took a notice early](office/a-fast-clock-took-a-notice-early.md)
 - [A stake whose folder was replaced by a copy has no socket and no lock](office/a-stakes-folder-replaced-by-a-copy.md)
@@ -840,18 +891,23 @@ These twenty shaped today's design. Read them in this order.
 - [A stake's file outlasted its notice](office/a-file-outlasted-its-notice.md)
 - [A stalled reader stopped a real stake](office/a-stalled-reader-stopped-a-stake.md)
 - [A stolen stake could forge receipts on air](office/receipts-could-be-forged-on-air.md)
+- [A tape's fraction of a second crashed `import`](office/a-tapes-fraction-of-a-second.md)
 - [A trial became the office, and `--take-over` could do nothing](office/a-second-trial-became-the-office.md)
 - [A wiped district's gap was clear at the office](office/a-wiped-districts-gap-was-clear.md)
 - [A wiped stake on a battery missed the notice](office/a-wiped-sleeper-missed-the-notice.md)
 - [Absurd settings were signed](office/absurd-settings-were-signed.md)
 - [Added and late stakes got wrong files](office/added-and-late-stakes-got-wrong-files.md)
+- [An added row renumbered a fleet](office/an-added-row-renumbered-a-fleet.md)
 - [An earlier visit's log passed for the missing one](office/an-earlier-visits-log.md)
+- [An import opened an office's ground before it took its hazards](office/an-import-opened-ground-before-its-hazards.md)
+- [An office with long rounds barred no link](office/long-rounds-drew-no-bars.md)
 - [An office's map showed the planting waypoints as the truth](office/waypoints-shown-as-the-truth.md)
 - [An office's old parts passed for new ones](office/old-parts-passed-for-new.md)
 - [An RTK receiver looked frozen](office/rtk-looked-frozen.md)
 - [Any folder gave receipts](office/any-folder-gave-receipts.md)
 - [Any user of a stake's computer could read the fleet's secret](office/anyone-could-read-a-stakes-secret.md)
 - [Changing a running fleet](office/changing-a-running-fleet.md)
+- [Files say where they are from, and hazards are confirmed data](office/files-say-where-they-are-from.md)
 - [Five things that `import` and `status` passed over](office/what-import-left-behind.md)
 - [Gateways: getting what stakes know to an office](office/gateways.md)
 - [New elevations were read with the old file's sidecar](office/an-old-sidecar-moved-new-elevations.md)
@@ -865,7 +921,10 @@ These twenty shaped today's design. Read them in this order.
 - [Reset clocks undid a change of settings](office/a-reset-clock-undid-a-change.md)
 - [Some devices' files lacked keys of their fleet](office/devices-lacked-their-fleets-keys.md)
 - [Sound GGA sentences were refused, and empty ones taken](office/gga-fields.md)
+- [Stakes that `upkeep` added lacked the fleet's notice](office/upkeep-left-out-the-notice.md)
+- [Tapes stood in for readings that an office had lost](office/tapes-hid-lost-readings.md)
 - [The battery's days assumed a sleep that never came](office/a-computer-that-never-slept.md)
+- [The first install refused an upgraded stake's file](office/the-first-install-refused-the-new-file.md)
 - [The jam after a gap](office/the-jam-after-a-gap.md)
 - [The office hears by sweeps](office/the-sweep.md)
 - [The office kept the old radios](office/the-office-kept-the-old-radios.md)
