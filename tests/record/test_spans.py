@@ -95,6 +95,7 @@ def test_the_report_is_the_same_when_its_parts_are_made_side_by_side(tmp_path, m
     in_turn = [json.dumps(api.check(runs).to_json()) for runs in records]
     assert all(json.loads(each)["clear_share"]["central"] > 0 for each in in_turn)
     monkeypatch.setattr(check, "LARGE_STAKE_ROUNDS", 0)
+    monkeypatch.setattr("icestake.storage.holdings._PART_BYTES", 500)
     monkeypatch.setattr(api, "_checkers", lambda shares=1: 3)
     monkeypatch.setattr(api.Survey, "read_ahead", lambda _: (tmp_path / f"drawn-by-{os.getpid()}").touch())
     assert [json.dumps(api.check(runs).to_json()) for runs in records] == in_turn

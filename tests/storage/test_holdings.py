@@ -93,7 +93,8 @@ def test_the_pointer_to_a_data_folder_is_synced_so_that_a_power_cut_cannot_hide_
     assert (pointer.st_ino, pointer.st_size) in [(each.st_ino, each.st_size) for each in synced]
 
 
-def test_real_disks_are_united_a_few_at_a_time_and_give_the_same_rows(tmp_path, monkeypatch):
+@pytest.mark.parametrize("workers", [1, 3])
+def test_real_disks_are_united_a_few_at_a_time_and_give_the_same_rows(tmp_path, monkeypatch, workers):
     monkeypatch.setattr(holdings, "_PART_BYTES", 1)
     monkeypatch.setattr(holdings, "_GROUP_READINGS", 2)
     runs, ids = [tmp_path / "host", tmp_path / "backup"], list("abcde")
@@ -103,7 +104,7 @@ def test_real_disks_are_united_a_few_at_a_time_and_give_the_same_rows(tmp_path, 
     disk_path(disk_folder(runs[0]), "d").write_bytes(b"spoilt" * 999)
     (mirrored := MemoryDisk("e")).commit(Changes(add=READINGS[1:]))
     dump_disks(runs[0] / holdings.MIRRORED, "buddy", [mirrored])
-    whole, parts = read_holdings(runs, ids), list(holdings.holdings_in_parts(runs, ids))
+    whole, parts = read_holdings(runs, ids), list(holdings.holdings_in_parts(runs, ids, workers))
     assert sorted(part.stakes for part in parts) == [[stake] for stake in ids]
     parts_rows = [row for part in sorted(parts, key=lambda part: part.stakes) for row in part.table.to_pylist()]
     assert parts_rows == whole.table.to_pylist() and len(parts_rows) == 12

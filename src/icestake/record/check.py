@@ -70,7 +70,7 @@ def check_run(run: Run, central: bool = True, progress: bool = False, workers: i
     with (
         tempfile.TemporaryDirectory(prefix="icestake-check-") as scratch,
         aside(partial(central_bound, run.scenario, settled * run.round_s), is_long and has_bound) as solved,
-        aside(partial(gather, run, Path(scratch)), is_long) as evidence,
+        aside(partial(gather, run, Path(scratch), workers), is_long) as evidence,
     ):
         with tqdm(
             total=run.rounds, desc="checking", unit="round", delay=2, leave=False, disable=not progress or None

@@ -18,6 +18,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from icestake.cores import forked_map
 from icestake.errors import UserError, noted_in
 from icestake.stake.ledger.disk import DERIVED_ID
 from icestake.stake.ports import Reading, address
@@ -153,10 +154,10 @@ def read_holdings(
     return holdings._replace(only_logged=not_in(logged, holdings.table), lives=lives, logged=logged)
 
 
-def holdings_in_parts(runs: Sequence[Path], ids: Sequence[str]) -> Iterator[Holdings]:
+def holdings_in_parts(runs: Sequence[Path], ids: Sequence[str], workers: int = 1) -> Iterator[Holdings]:
     """What `read_holdings` gives, but for the logs' own readings and lives, of a few stakes at a time.
 
-    Each part has all the problems so far.
+    Each part has all the problems so far. Up to `workers` forked processes read them.
     """
     names, problems = {address(stake_id): stake_id for stake_id in ids}, list[str]()
     found = [find_copies(run, None) for run in dict.fromkeys(runs)]
@@ -165,9 +166,16 @@ def holdings_in_parts(runs: Sequence[Path], ids: Sequence[str]) -> Iterator[Hold
     folders, sizes = [_Folder(each) for each in found], Counter[Owner]()
     for its_sizes in (*(folder.sizes for folder in folders), _sizes(backups)):
         sizes.update(its_sizes)
-    for owners in _lots(sizes):
-        own = [folder.disks_of(owners, problems) for folder in folders]
-        yield _holdings(own, _owned(backups, owners), names, problems, found)
+
+    def read(owners: set[Owner]) -> Holdings:
+        its_problems: list[str] = []
+        own = [folder.disks_of(owners, its_problems) for folder in folders]
+        return _holdings(own, _owned(backups, owners), names, its_problems, found)._replace(found=[])
+
+    lots = list(_lots(sizes))
+    for part in forked_map(read, lots, min(workers, len(lots), _MAX_READERS)):
+        problems = list(dict.fromkeys(problems + part.problems))
+        yield part._replace(problems=problems, found=found)
 
 
 def _holdings(

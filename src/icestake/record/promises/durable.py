@@ -96,12 +96,12 @@ def check_durable(
     return verdict
 
 
-def gather(run: Run, scratch: Path) -> Evidence:
+def gather(run: Run, scratch: Path, workers: int = 1) -> Evidence:
     """It takes none of the estimates. A long record's is in files of the `scratch` folder."""
     record, found, shards = run.record, list[Holdings](), run.record.count("acks") // SHARD_ACKS + 1
 
     def on_disks() -> Iterator[pa.Table]:
-        for part in holdings_in_parts(record.runs, run.ids):
+        for part in holdings_in_parts(record.runs, run.ids, workers):
             found.append(part._replace(table=None))
             yield part.table
 
