@@ -2,6 +2,7 @@
 
 import csv
 import tomllib
+from pathlib import Path
 
 import pyarrow as pa
 import pytest
@@ -99,9 +100,20 @@ def test_a_key_of_a_later_release_is_passed_over_and_a_slip_in_one_of_this_relea
         load_config(path)
 
 
-@pytest.mark.parametrize("is_written_since", [True, False], ids=["numbered by this release", "by 0.11.0"])
-def test_an_added_row_renumbers_no_stake_of_an_upgraded_fleet(fleet, is_written_since):
+@pytest.mark.parametrize("name", ["added", "s4"])
+def test_a_row_that_may_have_come_before_the_numbers_or_after_is_not_guessed_at(fleet, name):
     make_earlier(fleet)
+    add_row(fleet, "added", 425_110)
+    given = numbers(fleet)
+    said = run("stake", fleet.parent / "new.toml", "--write", name, "--scenario", fleet / "scenario.toml")
+    assert said.exit_code == 2 and "sweep_number" not in (fleet / "stakes.csv").read_text()
+    Path(said.output.partition("make the folder ")[2].partition(". If")[0]).mkdir()
+    assert load_config(written(fleet, name)).told.number == given[name] and numbers(fleet) == given
+
+
+@pytest.mark.parametrize("is_written_since", [True, False], ids=["numbered by this release", "in place by 0.11.0"])
+def test_an_added_row_renumbers_no_stake_of_an_upgraded_fleet(fleet, is_written_since):
+    make_earlier(fleet, KEYS_OF_0_10 | (set() if is_written_since else {"number"}))
     given = numbers(fleet)
     if is_written_since:
         assert load_config(written(fleet, "s4")).told.number == given["s4"]

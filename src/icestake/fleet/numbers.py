@@ -1,6 +1,6 @@
 """Stores stakes' numbers in their table before one is handed out, so that no later row changes it."""
 
-from collections.abc import Callable
+from collections.abc import Mapping
 
 import numpy as np
 
@@ -12,16 +12,14 @@ from icestake.world.sheet import with_column
 from icestake.world.tables import NUMBER, STAKE_COLUMNS
 
 
-def store_numbers(scenario: Scenario, is_added: Callable[[str], bool]) -> bool:
-    """Whether the table has changed. In one that has no numbers yet, rows that were added come after the others."""
+def store_numbers(scenario: Scenario, held: Mapping[str, int]) -> bool:
+    """Whether the table has changed. One without numbers takes those that stakes hold, or else its ranks."""
     stakes, table = scenario.stakes, scenario.sources["stakes"]
-    if (given := stakes.sweep_number) is None:
-        first = np.flatnonzero([not is_added(name) for name in stakes.ids])
-        given = np.full(len(stakes), np.nan)
-        given[first] = numbered([stakes.ids[row] for row in first], stakes.xy[first], None)
-    elif not np.isnan(given).any():
+    if (given := stakes.sweep_number) is not None and not np.isnan(given).any():
         return False
-    numbers = numbered(stakes.ids, stakes.xy, given if np.isfinite(given).any() else None)
+    if given is None and held:
+        given = np.array([held.get(name, np.nan) for name in stakes.ids])
+    numbers = numbered(stakes.ids, stakes.xy, given)
     try:
         write_whole(table.resolve(), with_column(table, STAKE_COLUMNS, NUMBER, list(map(str, numbers))))
     except OSError as error:

@@ -48,17 +48,32 @@ def stake_text(source: str, stake_id: str, devices: Devices) -> str:
     else:
         switches = {"needs_mark": True} if can_prove(scenario.sheet.gps) else {}
         sample, unknown, shared = None, (), switches | shared_settings(scenario)
-
-    def is_added(name: str) -> bool:
-        """Release 0.11.0 numbered all rows that it found, so only a stake without a folder shows that rows are new."""
-        return bool(sample) and not own and not any(map(os.path.isfile, _places_of(fleet, name)))
-
     has_office = sample or ("stakes" in scenario.sources and scenario.stakes.gateway is not None)
-    if has_office and stake_id in scenario.stakes.index and store_numbers(scenario, is_added):
-        scenario = load_scenario(source)
+    if has_office and stake_id in scenario.stakes.index:
+        held = _held_numbers(fleet, scenario) if sample and scenario.stakes.sweep_number is None else {}
+        scenario = load_scenario(source) if store_numbers(scenario, held) else scenario
     document = tomllib.loads(config_text(scenario, stake_id, devices, shared))
     later = {key: document.pop(key) for key in unknown if key in document}
     return hidden(later) + tomli_w.dumps(document)
+
+
+def _held_numbers(fleet: Path, scenario: Scenario) -> dict[str, int]:
+    """Release 0.11.0 handed out the ranks of whatever rows it found. They are today's, unless a row came later."""
+    ids = scenario.stakes.ids
+    if not (added := {name for name in ids if not any(path.parent.is_dir() for path in _places_of(fleet, name))}):
+        return {}
+    files = {name: _file_of(fleet, name) for name in ids if name not in added}
+    held = {
+        name: number for name, path in files.items() if path and (number := _document(path).get("number")) is not None
+    }
+    if len({*held.values()}) < len(files):
+        folder = _places_of(fleet, name := min(added))[0].parent
+        raise UserError(
+            f"{scenario.sources['stakes']} has no numbers yet, and running stakes' numbers depend on when {name!r} was "
+            f"added. If that was before their files were last written, make the folder {folder}. "
+            "If it was after, take its row out, write any other stake's file once, and put the row back"
+        )
+    return held
 
 
 def _shared_of(sample: Path, own: Path | None, scenario: Scenario, stake_id: str, devices: Devices) -> dict[str, Any]:
