@@ -14,10 +14,11 @@ from hypothesis import HealthCheck, settings
 # Before NumPy loads: each xdist worker would otherwise spin a thread on every core.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
-# Numba orders a kernel's sums to suit the processor, and one last bit can draw a seeded run again.
+# Numba and OpenBLAS order their sums to suit the processor, and one last bit can draw a seeded run again.
 if {"avx2", "fma"} <= set(Path("/proc/cpuinfo").read_text().split()):
     os.environ.setdefault("NUMBA_CPU_NAME", "x86-64-v3")
     os.environ.setdefault("NUMBA_CPU_FEATURES", "")
+    os.environ.setdefault("OPENBLAS_CORETYPE", "Haswell")
 
 # Or what earlier runs have left in the user's cache would decide which stake a test gets.
 os.environ.setdefault("ICESTAKE_COMPILE", "never")

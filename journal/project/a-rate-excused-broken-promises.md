@@ -65,8 +65,13 @@ That was wrong. The count above had been made with all code held to AVX2. When t
 | Numba's target: this server | others, in two draws of three |
 | NumPy, OpenBLAS or the C library, each with and without AVX-512 | the same |
 
-So `tests/conftest.py` has Numba compile for x86-64-v3 wherever the processor can run that. No portable target gave this server's own rows, so the pin drew some of the other seeded tests again, once.
+So I pinned Numba alone, and ran the 217 again. All had their first outcomes, but of about 170 records that could be compared, three of the six-hour partition had other rows.
+One of those was run in five ways, and OpenBLAS's choice of kernels was the cause. NumPy's own AVX-512 and the hash seed changed nothing.
+
+`tests/conftest.py` now holds Numba and OpenBLAS to AVX2 wherever the processor has it. No portable target gave this server's own rows, so the pins drew some of the other seeded tests again, once.
 Dropping the reordering from the kernels would make the product itself repeat on any machine, but changes every seeded figure, and keeps the sums from being vectorised. It was not tried.
 On a processor without AVX2, or with another release of LLVM, a few marks may be wrong.
+
+After the first fixes of a stake's past, and the work on its speed, the count was still 83, with the same draws and misses.
 
 **The tests.** `tests/test_draws.py`: `test_a_mark_excuses_exactly_its_misses` and `test_no_mark_for_progress_excuses_a_breach_in_a_run_that_the_test_never_checks`.
