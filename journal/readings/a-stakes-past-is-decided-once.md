@@ -21,6 +21,9 @@ A clock that is stepped past the start shows nothing. Before, a wiped card that 
 **What it changed.** All seven surveys of `benchmarks.same_record` have every wake as before. Only a restart, a move or a change of time in a survey's first five rounds draws a run again.
 The survey of core-11 was also cut at nine times from 2 to 100 s, with empty and with old disks. All 18 runs kept every promise, misled nobody, and were wholly usable in round 60.
 
+**On the scoreboard,** against 0.11.0 on seeds 1 and 2, only `clock-day` changed, where stakes take another time in their first rounds. Its open share went from 0.884 to 0.882, its bytes an hour from 6,238 to 6,351, and its reopening from 26 rounds to 27.
+`clock-restarts-at-zero`, `copies-from-the-planting`, `links-younger-than-the-copies` and `one-bank-old-and-one-wiped` have every figure as before. The last three break `honest` on some seed, in both trees alike.
+
 **A wrong guess.** The ledger's test bench first called every boot after a node's first a restart. Six tests then failed, because the bench boots its nodes again at time zero to give them a history. It now goes by whether the net has run.
 
 **Left open.** The word is still a file on the card, so an image of a card that has it passes for new (keeper-9).

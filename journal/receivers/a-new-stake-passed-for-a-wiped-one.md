@@ -11,4 +11,6 @@ The same held for a stake that was switched on less than an hour before the star
 
 **Cost.** A new fleet whose marks are stale has no places until it is marked again. The manual always said so.
 
+The tester's script put an older mark in place of a newer one, which is now refused. With the newer one deleted first, it shows the bug on 0.11.0, and no stake has a place on this tree.
+
 **Tests.** `test_a_new_stake_awaits_a_fresh_mark_with_or_without_a_head_start` and `test_a_stake_has_seen_the_start_only_if_its_timer_took_it_there`.
