@@ -10,12 +10,12 @@ Nearly every test ran with a note of its CPU time, and of a digest of each scena
 
 | part | CPU seconds |
 | --- | --- |
-| 6,800 tests of about 7,300 | 30,000 |
+| 7,200 tests of about 7,300 | 34,000 |
 | of those, the 217 listed draws | 6,000 to 7,000 |
 | of those, runs whose scenario, draw and defences another test had simulated too | under 300 |
 | the tests that run again on the lowest versions | 2,600 |
 
-So about 17 minutes of 32 cores are plain work, before the install and the build of the compiled stake. The old figures of `longest.toml` were from a loaded machine, and 2.7 times the CPU time.
+So about 19 minutes of 32 cores are plain work, before the install and the build of the compiled stake. The old figures of `longest.toml` were from a loaded machine, and 2.7 times the CPU time.
 
 ## Options
 
@@ -30,4 +30,4 @@ So about 17 minutes of 32 cores are plain work, before the install and the build
 | deal the longest by measured times, from 40 s on | It keeps the tail short. A file whose long test has a shared fixture stays together | done |
 | run the tests on the compiled stake | It takes about 0.6 of the CPU, but many tests patch the stake, and the plain one is what devices run | not tried |
 
-No assertion was dropped. What is left is the stake's own cost, so scheduling cannot bring the suite much under 20 minutes.
+No assertion was dropped. What is left is the stake's own cost, so scheduling alone cannot bring the suite under 20 minutes. I expect 22 or 23.
