@@ -15,6 +15,7 @@ from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
 from scipy.spatial import cKDTree
 
+from icestake.cores import aside, cores, forked_map
 from icestake.field.survey import Survey as FieldSurvey
 from icestake.office.folder import adding, open_office
 from icestake.office.intake import TABLES
@@ -28,17 +29,19 @@ from icestake.world.scenario import Scenario
 HOUR_S = 3600.0
 LONE_M, LONE_S = 300.0, 1800.0  # a lone alarm follows no other so near
 _SILENCING = "crash", "silence"
+_MANY_STAKES = 2000  # whose maps are worth processes of their own
 
 
 def lines(run: Path, twin: Path | None = None, maps: int = 5) -> Iterator[str]:
     """`twin` is the same run without gateways."""
     scenario = load_run_scenario(run)
-    for name, each in sorted(alarm_waits_s(scenario, run).items()):
-        yield f"{name}: {np.mean(np.array(each) <= HOUR_S):.1%} of {len(each)} within an hour; {_minutes(each)}"
-    yield from _silence(scenario, *_bits(scenario, run))
-    yield from _arrivals(scenario, run, *_bits(scenario, run))
-    yield from _cost(scenario, run, twin)
-    yield from compare_maps(scenario, run, maps)
+    with aside(lambda: list(compare_maps(scenario, run, maps)), len(scenario.stakes) >= _MANY_STAKES) as compared:
+        for name, each in sorted(alarm_waits_s(scenario, run).items()):
+            yield f"{name}: {np.mean(np.array(each) <= HOUR_S):.1%} of {len(each)} within an hour; {_minutes(each)}"
+        yield from _silence(scenario, *_bits(scenario, run))
+        yield from _arrivals(scenario, run, *_bits(scenario, run))
+        yield from _cost(scenario, run, twin)
+        yield from compared()
 
 
 def readings_in(run: Path) -> float:
@@ -120,18 +123,23 @@ def _cost(scenario: Scenario, run: Path, twin: Path | None) -> Iterator[str]:
 def compare_maps(scenario: Scenario, run: Path, count: int) -> Iterator[str]:
     """The full record's map and the office's at so many times, judged at the stakes' own places."""
     full, shares = FieldSurvey([run]), []
-    for t_s in np.linspace(0, scenario.duration_s, count + 1)[1:].tolist():
+
+    def compared(t_s: float) -> tuple[tuple[float, float], str]:
         with tempfile.TemporaryDirectory() as folder:
             moments = full.at(t_s), FieldSurvey([as_known(scenario, run / "office", t_s, Path(folder))]).at(t_s)
             own, theirs = (
                 shapely.contains_xy(m.ground().clear, moments[0].stakes.x, moments[0].stakes.y) for m in moments
             )
-            shares.append((own.mean(), theirs.mean()))
-            yield (
+            return (own.mean(), theirs.mean()), (
                 f"at {t_s / HOUR_S:.1f} h: clear {own.mean():.3f}, the office's {theirs.mean():.3f}, "
                 f"only the office's {np.mean(theirs & ~own):.3f}; usable {[int(m.usable.sum()) for m in moments]}; "
                 f"crevasses {[len(m.crevasses) for m in moments]}"
             )
+
+    workers = min(count, cores()) if len(scenario.stakes) >= _MANY_STAKES else 1
+    for share, line in forked_map(compared, np.linspace(0, scenario.duration_s, count + 1)[1:].tolist(), workers):
+        shares.append(share)
+        yield line
     if shares:
         yield f"the office's clear share, over the full record's: {np.divide(*np.sum(shares, axis=0)[::-1]):.3f}"
 
