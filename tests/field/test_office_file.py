@@ -8,7 +8,7 @@ import shapely
 
 from icestake.field.handheld_map import Word, read_handheld_map
 from icestake.field.survey import Survey
-from icestake.field.zones.bars import Bar, amid
+from icestake.field.zones.bars import Bar, are_amid, are_among
 from tests.field.support import HOUR_S, clear_m, write
 from tests.field.test_commands import icestake
 from tests.field.zones.test_inspections import GAP, ORIGIN, XY, gap_run, inspect
@@ -63,4 +63,6 @@ def test_one_hosts_folder_gives_the_bars_of_its_own_links_and_none_for_the_other
 def test_an_office_passes_on_an_unheard_stake_among_heard_ones_and_not_those_beyond_its_news():
     bars = [Bar(shapely.Point(x, 0).buffer(15), 0.0) for x in (0, 105, 200)]
     heard = shapely.box(-100, -100, 100, 100).difference(shapely.union_all([bar.area for bar in bars]))
-    assert [bar.area for bar in amid(bars, heard)] == [bars[0].area] and amid([], heard) == []
+    assert are_amid(bars, heard).tolist() == [True, False, False]
+    waypoints, is_heard = np.vstack([XY, [np.nan, np.nan]]), np.append((XY[:, 0] < 200) & (ROWS != 13), False)
+    assert ROWS[are_among(np.append(ROWS, len(XY)), waypoints, is_heard, 90.0)[:-1] & ~is_heard[:-1]].tolist() == [13]

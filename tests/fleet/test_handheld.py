@@ -372,7 +372,12 @@ def test_only_its_withdrawal_ends_a_recorded_hazard(team):
     team.switch_on()
     assert (clear := team.live(3).clear).area and not clear.intersects(BAR)
     assert give(team, 3900, 7, withdrawn=["3f9c1e07a2b4"]).contains(BAR)
-    assert give(team, 3000, 5, "3f9c1e07a2b4").contains(BAR)
+    assert not give(team, 3950, 8, "3f9c1e07a2b4").intersects(BAR)  # that withdrawal was a mere copy's
+
+
+def test_it_reads_the_keys_that_its_first_install_takes_for_comments(tmp_path):
+    (path := tmp_path / "handheld.toml").write_text(f'{CONFIG}[map]\nground = "ground.json"\n#0.12+ needs_office = 3\n')
+    assert "map.needs_office" in icestake("handheld", path, status=2)
 
 
 @pytest.mark.parametrize(

@@ -16,6 +16,7 @@ from icestake.field.handheld_map import read_handheld_map
 from icestake.field.zones.hazard_files import read_hazards, withdraw_hazard
 from icestake.stake.ports import DAY_S
 from icestake.world.scenario import load_scenario
+from icestake.world.tables import stakes_csv
 from tests.office.desk import START
 from tests.office.surveys import SPACING_M, X, Y, gap, grid, icestake, rows_of
 from tests.office.test_spoilt_maps import with_history
@@ -207,3 +208,40 @@ def test_an_office_with_rounds_of_an_hour_bars_a_gap(tmp_path):
     run_sim(load_scenario(path), tmp_path / "run", 1)
     office = open_run(tmp_path / "run" / "office")
     assert all(office.at(f"{hour}h").ground.gaping.contains(MOULIN) for hour in (44, 48))
+
+
+def test_a_simulated_office_that_takes_over_touches_neither_the_fleets_office_nor_its_hazards(desk):
+    desk.take(desk.spool, "--take-over")
+    name = desk.record()
+    assert desk.take(desk.forecast, "--take-over", out="practice").exit_code == 0
+    withdraw_hazard([practice := desk.root / "practice"], name)
+    open_run(practice).record_hazard(shapely.Point(X, Y), "Made up", "now")
+    assert "--take-over" not in desk.take(desk.spool).output
+    assert [each.name for each in read_hazards([desk.office]).standing] == [name]
+
+
+def test_an_office_that_has_only_a_crews_readings_takes_no_simulated_ones(desk):
+    icestake("readings", desk.forecast.parent, "--out", listed := desk.root / "forecast.csv")
+    assert desk.take(listed, "--of-this-survey", listed).exit_code == 0 and (rows := rows_of(desk.office, "collected"))
+    for source in listed, desk.forecast:
+        assert "is simulated" in desk.take(source).output and rows_of(desk.office, "collected") == rows
+    assert desk.take(desk.spool).exit_code == 0
+
+
+def test_an_idle_offices_file_still_bars_a_stake_that_was_never_heard(desk):
+    table = desk.scenario.with_name("stakes.csv")
+    table.write_bytes(stakes_csv(load_scenario(desk.scenario).stakes.with_fixed_numbers()))
+    table.write_text(table.read_text() + f"mute,{X + 1.5 * SPACING_M},{Y + 0.5 * SPACING_M},0,2900\n")
+    assert desk.take(desk.spool).exit_code == 0
+    for idle_s in 0, 3 * 3600:
+        desk.now_s += idle_s
+        icestake("handheld", desk.office, "--ground", path := desk.root / "ground.json")
+        assert "never heard" in [each.name for each in read_handheld_map(path).hazards]
+
+
+def test_no_stakes_file_is_written_by_changing_an_offices_copy_of_the_scenario(desk):
+    desk.take(desk.spool)
+    said = icestake(
+        "stake", desk.root / "s1.toml", "--write", "s1", "--scenario", desk.office / "scenario" / "scenario.toml"
+    )
+    assert said.exit_code == 2 and "name the scenario that" in said.output and desk.shows() == "clear"

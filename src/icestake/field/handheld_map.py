@@ -242,11 +242,12 @@ class HandheldMap(_Part):
         """This blank map, with the bars that a newer one has brought, and all recorded hazards but the withdrawn.
 
         An old stick may have been copied over that file, or the office may have been put back from a backup.
+        An earlier file's withdrawal does not count against this one, since it may have been made in a mere copy.
         """
-        own, withdrawn = self.recorded | {""}, {*self.withdrawn, *last.withdrawn}
+        own = self.recorded | {""}
         kept = [each for each in last.hazards if self.is_older_than(each) or each.recorded not in own]
-        hazards = [each for each in (*kept, *self.hazards) if each.recorded not in withdrawn]
-        return self.model_copy(update={"hazards": hazards, "withdrawn": sorted(withdrawn)})
+        hazards = [each for each in (*kept, *self.hazards) if each.recorded not in self.withdrawn]
+        return self.model_copy(update={"hazards": hazards})
 
     def with_chart(self, chart: Chart, t_s: float, at: tuple[float, float], sheet: DataSheet) -> "HandheldMap":
         """This blank map, with what a handheld has heard."""

@@ -8,6 +8,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from datetime import timedelta
 from functools import cached_property, partial, reduce
+from itertools import compress
 from pathlib import Path
 
 import numpy as np
@@ -33,7 +34,7 @@ from icestake.field.present import behind_s, is_abandoned, present_s, sure_s
 from icestake.field.shapes import polygons_of
 from icestake.field.speed_bound import with_raised_bound
 from icestake.field.unchecked import LIVE_S, live_links, planned_links, unchecked_ground, unproven_text
-from icestake.field.zones.bars import Bar, Lifts, amid, bars_over, link_bars, pockets
+from icestake.field.zones.bars import Bar, Lifts, are_amid, are_among, bars_over, link_bars, pockets
 from icestake.field.zones.broken_links import (
     cut_since_s,
     dated_by_their_ends,
@@ -523,8 +524,15 @@ class Moment:
             is_foreign = np.isin(links.a, survey.foreign) | np.isin(links.b, survey.foreign)
             torn = [bar for bar in torn if not is_foreign[bar.links].any()]
             doubts = [bar for bar in doubts if not any(bar is each for each in self._unchecked_bars)]
-        unheard = [self._never_heard[stake] for stake in np.setdiff1d([*self._never_heard], survey.foreign)]
-        unheard = amid(unheard, ground.vouched) if survey.news else unheard
+        stakes = np.setdiff1d(np.array([*self._never_heard], int), survey.foreign)
+        unheard = [self._never_heard[stake] for stake in stakes]
+        if survey.news and unheard:
+            newest = ground if self.t_s <= survey.latest_s else survey.at(survey.latest_s).ground()
+            is_heard = np.isfinite(self.last_places[: len(survey.waypoints), 0])
+            is_missed = are_amid(unheard, newest.vouched) | are_among(
+                stakes, survey.waypoints, is_heard, survey.range_m
+            )
+            unheard = list(compress(unheard, is_missed))
         named += [("crevasse", "possible gaps", bar) for bar in (*torn, *doubts)]
         return named + [("vanished", "never heard", bar) for bar in unheard]
 

@@ -15,7 +15,7 @@ import numpy as np
 from pydantic import Field, model_validator
 
 from icestake.engines.device.clock import Clock
-from icestake.engines.device.config import Config, StakeFile, config_of, load_config
+from icestake.engines.device.config import Config, StakeFile, config_of, load_config, read_device_file
 from icestake.engines.device.gps import BEHIND, Receiver
 from icestake.engines.device.port import RETRY_S, Port
 from icestake.engines.device.radio import Radio
@@ -37,7 +37,7 @@ from icestake.fleet.timekeeper import Timekeeper
 from icestake.record.origin import CLOCKS_DIFFER_S
 from icestake.stake.hazard_map.handheld import MOST_RADIUS_M, RADIUS_M, Handheld, Waiting
 from icestake.stake.ports import DAY_S, Fix, Frame
-from icestake.world.document import Table, read_bytes, read_document
+from icestake.world.document import Table, read_bytes
 from icestake.world.run_folder import refuse_own_file
 
 FIX_EVERY_S = 1.0  # a snowmobile covers the 50 m of a warning in about five seconds
@@ -86,7 +86,7 @@ class HandheldFile(StakeFile):
 
 def run(path: Path, say: Callable[[str], None]) -> None:
     """Never returns."""
-    file = read_document(path, HandheldFile)
+    file = read_device_file(path, HandheldFile)
     config, paths = (
         config_of(file, path),
         {key: path.parent / getattr(file.map, key) for key in ("ground", "file", "page", "route")},

@@ -11,12 +11,12 @@ from xml.etree import ElementTree
 import tomli_w
 from pydantic import ValidationError
 
-from icestake.engines.device.config import Config, StakeFile, config_of, load_config
+from icestake.engines.device.config import Config, StakeFile, config_of, load_config, read_device_file
 from icestake.engines.device.later_keys import LATER, SINCE_0_10, hidden, shown
 from icestake.engines.device.mark import MarkTable
 from icestake.errors import UserError
 from icestake.files import replacing
-from icestake.world.document import read_bytes, read_document
+from icestake.world.document import read_bytes
 from icestake.world.sheet import read_sheet
 
 DEGREE_M = 111_000.0
@@ -90,7 +90,7 @@ def newer_marks(marks: Mapping[Path, MarkTable]) -> dict[Path, str]:
     """The files that hold a newer mark than the one offered for them, each with words that say so."""
     kept = {}
     for path, mark in marks.items():
-        if (file := read_document(path, StakeFile, prepare=shown)).mark and file.mark.time > mark.time:
+        if (file := read_device_file(path, StakeFile)).mark and file.mark.time > mark.time:
             held, offered = (f"{each.time.astimezone(UTC):%Y-%m-%d %H:%M:%S} UTC" for each in (file.mark, mark))
             kept[path] = f"{file.id!r} keeps its mark of {held}, which is newer than that of {offered}"
     return kept

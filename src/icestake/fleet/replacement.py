@@ -9,7 +9,7 @@ from typing import Any
 
 import tomli_w
 
-from icestake.engines.device.config import Config, StakeFile, config_text, shared_settings
+from icestake.engines.device.config import Config, StakeFile, config_text, read_device_file, shared_settings
 from icestake.engines.device.later_keys import SINCE_0_10, hidden, shown
 from icestake.engines.device.notice import SUFFIX
 from icestake.engines.device.updates import SPARE_FOLDER
@@ -21,7 +21,7 @@ from icestake.fleet.provision import PROVISIONED, STAKE_FILE, Devices, planting_
 from icestake.fleet.settings import newest_notice
 from icestake.office.authority import KEY_FILE, NotTheOfficeError, private_key
 from icestake.stake.gnss.mark_check import can_prove
-from icestake.world.document import read_bytes, read_document
+from icestake.world.document import read_bytes
 from icestake.world.scenario import SCENARIO_FILE, Scenario, load_scenario
 
 EARLIER_FILE = "first-install.txt"
@@ -140,7 +140,7 @@ def _keys_of(device: str, fleet: Path, ids: list[str]) -> dict[str, Any]:
 
 
 def _document(path: Path) -> dict[str, Any]:
-    read_document(path, StakeFile, prepare=shown)  # which names any flaw
+    read_device_file(path, StakeFile)  # which names any flaw
     return tomllib.loads(shown(read_bytes(path).decode("utf-8-sig")))
 
 

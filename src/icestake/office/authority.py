@@ -17,12 +17,14 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from icestake.errors import UserError
 from icestake.files import write_whole
 from icestake.office.spool import Arrival
+from icestake.record.origin import Origin
 from icestake.stake.uplink.parcels import code_of, sender_of
 from icestake.stake.uplink.seals import sealed, stake_key
 
 KEY_FILE, CLAIM_FILE = "office.key", "office.json"  # in the fleet's folder
 _TOKEN_FILE = "token.txt"
 _STORE_FILE = "store.txt"  # in the office: the path of the fleet's store
+_SIMULATED = "simulated."  # begins the names of the claim and the store that simulated offices have to themselves
 
 
 class NotTheOfficeError(Exception):
@@ -47,9 +49,10 @@ def private_key(path: Path, public: str) -> Ed25519PrivateKey:
 
 def store_of(office: Path) -> Path | None:
     """None unless the fleet names that folder. So what is withdrawn in a copy stays there until it is imported."""
-    with suppress(OSError, ValueError):
+    with suppress(OSError, ValueError, UserError):
         store = Path(os.fsdecode((office / _STORE_FILE).read_bytes()))
-        return store if _names(store.parent.with_suffix(".json"), office) else None
+        is_ours = store.parent.name.startswith(_SIMULATED) or not Origin.of(office).is_simulated
+        return store if is_ours and _names(store.parent.with_suffix(".json"), office) else None
     return None
 
 
@@ -63,19 +66,21 @@ def _name_of(office: Path) -> bytes:
 
 
 class Authority:
-    def __init__(self, scenario: Path, out: Path, designation: str) -> None:
+    def __init__(self, scenario: Path, out: Path, designation: str, is_simulated: bool = False) -> None:
         self._key, self._out = scenario.with_name(KEY_FILE), out
         # Without a key, the folder is no fleet's own, and may hold other surveys' scenarios.
-        self._claim = scenario.with_name(CLAIM_FILE if self._key.exists() else f"{scenario.stem}.{CLAIM_FILE}")
+        name = CLAIM_FILE if self._key.exists() else f"{scenario.stem}.{CLAIM_FILE}"
+        self._claim, self._real_claim = scenario.with_name(_SIMULATED * is_simulated + name), scenario.with_name(name)
         season = zlib.crc32(designation.partition("|")[2].encode())  # without the name, which a survey may gain
         self.store = self._claim.with_suffix(".hazards") / f"{season:08x}"
 
     @property
     def office(self) -> Path | None:
-        """The folder that the fleet names, if that is still there."""
-        with suppress(OSError, ValueError, LookupError, TypeError):
-            if (folder := Path(json.loads(self._claim.read_bytes())["folder"])).is_dir():
-                return folder
+        """The folder that the fleet names, if that is still there. Release 0.11.0 named simulated ones as real ones."""
+        for claim in self._claim, self._real_claim:
+            with suppress(OSError, ValueError, LookupError, TypeError):
+                if (folder := Path(json.loads(claim.read_bytes())["folder"])).is_dir():
+                    return folder
         return None
 
     def link_store(self) -> bool:

@@ -84,9 +84,8 @@ class _Import:
         self.offices: list[Path] = []
         self.named: set[Path] = set()  # the sources as they were given
         self._done, self.counts = _done(out)
-        self.authority = Authority(Path(scenario.name).resolve(), out, scenario.designation)
         self._origin, self._was_unnamed = Origin.of(out), was_unnamed(out)
-        self._foreseen = UNKNOWN_YET
+        self._foreseen, self._had_readings = UNKNOWN_YET, bool(listed(out / "collected", "*.parquet"))
         self._due: dict[Path, tuple[int, bytes]] = {}  # receipts: their count and their text
         self._givers: list[tuple[Path, list[Reading]]] = []  # of the intake's readings
         self._offers: list[tuple[Path, Reading]] = []
@@ -95,6 +94,12 @@ class _Import:
         """Offices are read first, but of real and simulated sources, a new folder takes the real ones."""
         is_real = any(kind == Kind.PARCELS or (kind == Kind.OFFICE and Origin.of(path).is_real) for kind, path in found)
         self._foreseen = Origin(is_real=is_real and not self._origin.is_simulated)
+        has_simulated = any(kind == Kind.OFFICE and Origin.of(path).is_simulated for kind, path in found)
+        self._may_be_real = not self._origin.is_simulated and (is_real or self._origin.is_real or self._had_readings)
+        is_simulated = self._origin.is_simulated or (has_simulated and not self._may_be_real)
+        self.authority = Authority(
+            Path(self._scenario.name).resolve(), self._out, self._scenario.designation, is_simulated
+        )
 
     def take_hazards(self, offices: Sequence[Path], takes_over: bool) -> None:
         """Before any row, so that the folder never has a map without them. The fleet's own are always among them.
@@ -117,7 +122,7 @@ class _Import:
     def _is_foreign(self, office: Path) -> bool:
         """An office that is too damaged to tell is not."""
         with suppress(UserError):
-            is_made_up = Origin.of(office).is_simulated and (self._origin.is_real or self._foreseen.is_real)
+            is_made_up = Origin.of(office).is_simulated and self._may_be_real
             is_ours = altered(office) or self._belonging(office).takes(load_run_scenario(office).designation)
             return is_made_up or not is_ours
         return False
@@ -214,6 +219,8 @@ class _Import:
     def _join(self, path: Path, origin: Origin) -> None:
         """The folder says where its rows are from before it has them."""
         self._foreseen.joined(origin, path, self._out)
+        if origin.is_simulated and self._had_readings and self._origin == UNKNOWN_YET:
+            raise UserError(f"{path} is simulated, and {self._out} has readings that may be real; choose another --out")
         if self._origin.joined(origin, path, self._out) != self._origin:
             open_office(self._out, self._scenario, origin, path)
             self._origin = Origin.of(self._out)

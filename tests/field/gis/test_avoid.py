@@ -146,6 +146,8 @@ def test_features_that_were_drawn_apart_and_exported_borders_stay_apart(tmp_path
     site, south = Site(), np.array([(0, -300), (0, -20)])
     a, b = ({"type": "LineString", "coordinates": site.degrees(each)} for each in (south, -south[::-1]))
     assert not site.area(geojson(tmp_path, a=a, b=b)).intersects(shapely.Point(0, 0))
+    moulins = {"type": "MultiPoint", "coordinates": site.degrees(np.array([(0, -20), (0, 20)]))}
+    assert not site.area(geojson(tmp_path, a=moulins)).intersects(shapely.Point(0, 0))
     borders = as_tracks(gpx(tmp_path, *(site.degrees(SQUARE / 10 + (east, 0)) for east in (-40, 40))))
     assert not site.area(borders).intersects(shapely.LineString([(0, -50), (0, 50)]))
 

@@ -2,11 +2,11 @@
 
 import dataclasses
 import tomllib
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from datetime import datetime
 from itertools import combinations
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, NamedTuple, Self
+from typing import TYPE_CHECKING, Any, NamedTuple, Self, TypeVar
 from urllib.parse import urlsplit
 
 import numpy as np
@@ -187,6 +187,14 @@ class Config(NamedTuple):
         return disk_path(Path(self.devices.data), self.told.id)
 
 
+_File = TypeVar("_File", bound=StakeFile)
+
+
+def read_device_file(path: Path, model: type[_File], edit: Callable[[dict[str, Any]], dict[str, Any]] = dict) -> _File:
+    """With the keys that earlier releases take for comments."""
+    return read_document(path, model, edit, shown)
+
+
 def load_config(path: Path, changes: Mapping[str, Any] = {}, model: type[StakeFile] = StakeFile) -> Config:
     """`changes` replace the file's values, by TABLE.KEY."""
 
@@ -201,7 +209,7 @@ def load_config(path: Path, changes: Mapping[str, Any] = {}, model: type[StakeFi
         stated.append(isinstance(radio := document.get("radio"), dict) and "collisions" in radio)
         return document
 
-    return config_of(read_document(path, model, changed, shown), path)._replace(states_collisions=all(stated))
+    return config_of(read_device_file(path, model, changed), path)._replace(states_collisions=all(stated))
 
 
 def config_of(file: StakeFile, path: Path) -> Config:

@@ -18,7 +18,8 @@ def ways_of(features: Iterable[list[Outline]], are_tracks: bool) -> list[Way]:
     pieces = [[outline.rings for outline in outlines if not outline.is_polygon] for outlines in features]
     if are_tracks:
         return _joined([segments for feature in pieces for segments in feature if segments])
-    return [way for feature in pieces for way in _joined([[part] for parts in feature for part in parts])]
+    lines = ([[part] for parts in feature for part in parts if len(part) > 1] for feature in pieces)
+    return [way for feature in lines for way in _joined(feature)]
 
 
 def breaks_in(ways: Iterable[Way]) -> shapely.Geometry:

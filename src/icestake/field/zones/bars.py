@@ -1,11 +1,11 @@
 """Ground that is closed on evidence. It stays so until its links are back, or while a crew's inspection lifts it."""
 
 from collections.abc import Sequence
-from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
 import shapely
+from scipy.spatial import cKDTree
 
 from icestake.field.ground import Inspection
 from icestake.field.links.histories import Histories
@@ -107,13 +107,25 @@ def bars_over(ground: shapely.Geometry, links: Histories, xy: np.ndarray) -> lis
     return [Bar(each, -np.inf, links_on(each)) for each in polygons_of(ground)]
 
 
-def amid(bars: Sequence[Bar], ground: shapely.Geometry) -> list[Bar]:
-    """Those that have this ground on most sides."""
+def are_among(stakes: np.ndarray, waypoints: np.ndarray, is_heard: np.ndarray, range_m: float) -> np.ndarray:
+    """Whether four in five of each one's planned neighbours have been heard. No later silence undoes that."""
+    is_placed, is_among = np.isfinite(waypoints[:, 0]), np.zeros(len(stakes), bool)
+    own = waypoints[stakes[is_placed[stakes]]]
+    planned, heard = (
+        cKDTree(waypoints[rows]).query_ball_point(own, range_m, return_length=True)
+        for rows in (is_placed, is_placed & is_heard)
+    )
+    is_among[is_placed[stakes]] = heard >= 0.8 * np.maximum(planned - 1, 1)
+    return is_among
+
+
+def are_amid(bars: Sequence[Bar], ground: shapely.Geometry) -> np.ndarray:
+    """Whether each has this ground on most sides."""
     rims = shapely.buffer(np.array([bar.area for bar in bars], object), 2.0, quad_segs=1)
     corners, owner = shapely.get_coordinates(shapely.segmentize(rims, 20.0), return_index=True)
     shapely.prepare(ground)
     inside = np.bincount(owner, shapely.contains_xy(ground, *corners.T) - 0.5, len(bars))
-    return list(compress(bars, inside > 0))
+    return inside > 0
 
 
 class Lifts(NamedTuple):
