@@ -28,7 +28,7 @@ log = logging.getLogger(__name__)
 
 SWITCH = "ICESTAKE_COMPILE"  # "always" or "never", in the environment
 _SAVED_S, _LOAD_S = 0.001, 5.0  # of CPU: in each stake-round, and what is worth the trouble of loading
-_SERIAL_S, _PARALLEL_S = 60.0, 200.0  # of CPU, in a build
+_SERIAL_S, _PARALLEL_S = 85.0, 200.0  # of CPU, in a build
 _KEPT_BUILDS = 4
 _LIBRARIES = "mypy", "numba", "numpy", "scipy", "shapely"  # the compiler, and those that the stake imports
 REPORT_FILE, _SEAL_FILE = "last-build.log", "seal"
@@ -54,7 +54,7 @@ def twin_for(stake_rounds: int, workers: int) -> Twin | None:
             _build(folder)
         return _loaded(folder)
     except Exception as error:  # it only saves time
-        log.warning("the plain stake runs, which takes about twice as long as the compiled one: %s", error)
+        log.warning("the plain stake runs, which takes over half as long again as the compiled one: %s", error)
         return None
 
 
@@ -89,7 +89,7 @@ def _build(folder: Path) -> None:
         raise RuntimeError(f"install {c_compiler()[0]} and Python's headers, or name another C compiler in CC")
     cache, draft = folder.parent, folder.with_name(".draft")
     cache.mkdir(parents=True, exist_ok=True)
-    log.warning("compiling the stake into %s, which takes a few minutes once, and halves long runs", cache)
+    log.warning("compiling the stake into %s, which takes a few minutes once, and speeds long runs up", cache)
     with (cache / ".lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         if _is_whole(folder):  # by another run
