@@ -169,7 +169,7 @@ def test_nothing_is_left_running_and_nothing_published_is_lost(tmp_path, how):
 def own_bytes(tmp_path_factory):
     """A real stake's, late in a run. What it shares with the others is left out: under 0.05 MiB each among thousands.
 
-    It gives pages back every 96 wakes, at a moment that its process id decides, so a whole cycle is averaged.
+    It gives pages back every 64 wakes, at a moment that its process id decides, so over a cycle is averaged.
     """
     tmp_path = tmp_path_factory.mktemp("memory")
     scenario = survey(Layout(16, gps=3), FOREVER_S // ROUND_S).write(tmp_path)

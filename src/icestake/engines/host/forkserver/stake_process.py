@@ -27,7 +27,7 @@ Row = tuple[Any, ...]
 
 _PRACTISED_WAKES = 10
 _REPLY_BYTES = 1 << 14
-_SHED_WAKES = 96  # each time costs as much as five wakes
+_SHED_WAKES = 64  # each time costs as much as five wakes
 _MOST_REFUSALS = 1024  # far more calls than wait on one stake at a time
 _LEASE_S = 1.5  # a waiting client repeats its request more often than this
 
@@ -118,6 +118,7 @@ class StakeProcess:
             self._follow_up()
         self._wakes += 1
         if self._wakes % _SHED_WAKES == 0:
+            gc.collect()  # which also empties the lists of freed objects
             heap.give_back()
             self._shed()
 
