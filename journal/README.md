@@ -31,6 +31,7 @@ These twenty shaped today's design. Read them in this order.
 ## Targets, structure and testing
 
 - [A rate excused broken promises, so each draw is now a test](project/a-rate-excused-broken-promises.md)
+- [A second reading of the strict draws, and of every other changed test](project/a-second-reading-of-the-strict-draws.md)
 - [A table of cases, and rates for the tests that luck decides](project/a-table-of-cases-and-rates.md)
 - [A test judged a handheld while its hosts stopped](project/a-test-judged-a-handheld-while-its-hosts-stopped.md)
 - [After a second whole run of the main job](project/after-a-second-whole-run.md)
@@ -67,6 +68,7 @@ These twenty shaped today's design. Read them in this order.
 - [What the fixes after 0.9.0 cost](project/what-the-fixes-after-0.9.0-cost.md)
 - [What the fixes cost against 0.7.0](project/what-the-fixes-cost.md)
 - [What the scheduler, the sprint and the backbone gained, cost and left](project/after-the-scheduler-and-the-sprint.md)
+- [Where the suite's time goes](project/where-the-suites-time-goes.md)
 
 ## Belief propagation, the cold start and regions
 
@@ -535,16 +537,19 @@ These twenty shaped today's design. Read them in this order.
 - [Three things that a host assumed of its machine](hosts/three-assumptions-about-machines.md)
 - [Two machines ran one host's stakes](hosts/two-machines-ran-one-hosts-stakes.md)
 - [Votes share their syncs](hosts/votes-that-share-a-sync.md)
+- [What a host costs](hosts/what-a-host-costs.md)
 - [Where the cost goes as machines are added](hosts/scaling-out.md)
 
 ## Engines, CPU and sleep
 
 - [`plan` promised more days than were measured](engines/plan-promised-too-many-days.md)
+- [A compiled twin of the stake](engines/a-compiled-twin-of-the-stake.md)
 - [A full disk hung one stake of each emulator](engines/a-log-line-in-a-stakes-socket.md)
 - [A low gear](engines/a-low-gear.md)
 - [A pause used up a stake's promised wake](engines/a-wake-that-a-pause-used-up.md)
 - [A season's record](engines/a-seasons-record.md)
 - [A stake held its dead air's port](engines/a-stake-held-its-dead-airs-port.md)
+- [A stake outgrew the memory that a machine must have for it](engines/a-stake-outgrew-its-memory.md)
 - [A stake's cost grew with its logs](engines/a-stakes-cost-grew-with-its-logs.md)
 - [A stake's process grew past its limit](engines/a-stake-grew.md)
 - [A thin record showed a vanished stake late](engines/a-thin-record-shows-a-vanished-stake-late.md)
@@ -588,9 +593,11 @@ These twenty shaped today's design. Read them in this order.
 - [`check` held all the hosts' disks in memory](checking/check-held-all-hosts-disks.md)
 - [`check` passed a record without its handhelds' rows](checking/missing-handhelds-passed.md)
 - [`check` passed records with gaps](checking/check-passed-records-with-gaps.md)
+- [`check` read all traffic again for each lost disk](checking/check-read-all-traffic-for-each-lost-disk.md)
 - [`check` says when missing traffic keeps it from judging](checking/check-cannot-judge.md)
 - [`check` trusted the stakes' own word](checking/check-trusted-the-stakes.md)
 - [`slack_m` was judged only after a fault](checking/slack-was-judged-only-in-faults.md)
+- [A check on all cores](checking/a-check-on-all-cores.md)
 - [A check that streams](checking/a-check-that-streams.md)
 - [A clock that ran ahead was excused as a queue](checking/a-fast-clock-was-excused.md)
 - [A dead life's sleep excused the next](checking/a-dead-lifes-sleep.md)
@@ -728,6 +735,7 @@ These twenty shaped today's design. Read them in this order.
 - [A renamed no-go file skipped its checks](routes/a-renamed-file-skipped-its-checks.md)
 - [A replanted neighbour carried a vanished stake's zone away](routes/replanting-carried-a-vanished-stake-away.md)
 - [A route depended on the order of the folders](routes/folders-with-different-ground.md)
+- [A route late in a large season took minutes](routes/a-route-late-in-a-season-took-minutes.md)
 - [A stake that could be anywhere stood on clear ground](routes/a-stake-that-could-be-anywhere.md)
 - [A time far past the record](routes/a-time-far-past-the-record.md)
 - [A track broke over a hazard](routes/a-track-broke-over-a-hazard.md)
@@ -761,6 +769,7 @@ These twenty shaped today's design. Read them in this order.
 - [The morning's briefing is the difference of two maps](routes/the-mornings-briefing.md)
 - [The page opened empty, froze, and left out the cautions](routes/the-pages-routes.md)
 - [The page's slider disagreed with the commands](routes/the-pages-past.md)
+- [What a new day need not do again](routes/what-a-new-day-need-not-redo.md)
 - [What counts as clear ground](routes/uncertain-zones.md)
 
 ## Hazards, reports, briefings and upkeep
@@ -936,6 +945,7 @@ These twenty shaped today's design. Read them in this order.
 - [Two offices' parts of one name and size passed for copies](office/two-offices-parts-of-one-size.md)
 - [Unsafe files are refused, and doubtful settings take the safer side](office/unsafe-files-are-refused.md)
 - [What a bit vouches for](office/what-a-bit-vouches-for.md)
+- [What a tester broke in the fixes of files' origins](office/what-a-tester-broke-in-the-files-origins.md)
 - [What one gateway can carry](office/a-gateways-roofline.md)
 
 ## Plans and input files
