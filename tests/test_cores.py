@@ -7,8 +7,11 @@ from contextlib import suppress
 
 import pytest
 
+from icestake import api
 from icestake.cores import aside, forked_map
 from icestake.errors import UserError
+from tests.field.support import write
+from tests.field.zones.test_inspections import XY
 
 
 def test_a_worker_that_is_killed_is_no_verdict():
@@ -52,3 +55,10 @@ def test_work_aside_ends_when_nobody_wants_it():
     with aside(signal.pause, True):
         (process,) = (each for each in multiprocessing.active_children() if "aside" in each.name)
     assert not process.is_alive()
+
+
+def test_a_killed_worker_is_not_blamed_on_the_record(tmp_path, monkeypatch):
+    run = write(tmp_path, lambda hour: XY, 6)
+    monkeypatch.setattr(api, "clear_shares", lambda *_: list(forked_map(os._exit, [1, 1], 2)))
+    with pytest.raises(UserError, match="a worker was killed"):
+        api.check(run)

@@ -13,7 +13,7 @@ import shapely
 
 from icestake.cores import aside, cores, forked_map
 from icestake.engines.machine import free_memory_bytes
-from icestake.errors import UserError
+from icestake.errors import KilledError, UserError
 from icestake.field import export
 from icestake.field.briefing import changes, place_of, place_text, visit_stops
 from icestake.field.crevasses.inventory import Crevasse
@@ -198,6 +198,8 @@ def _field_measures(run: Checked, runs: list[Path], workers: int) -> dict[str, A
             return {"clear_share": shares}
         end = survey.at(float(run.ends_s[-1]))
         lists[end.t_s] = end.crevasses
+    except KilledError:
+        raise
     except UserError as error:
         return {"clear_share": {"refused": str(error)}}
     return {"clear_share": shares, "crevasses": crevasse_scores(run.scenario, lists)}

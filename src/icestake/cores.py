@@ -12,7 +12,7 @@ from contextlib import contextmanager
 from multiprocessing.connection import Connection
 from typing import Any, TypeVar, cast
 
-from icestake.errors import UserError
+from icestake.errors import KilledError
 
 _Item = TypeVar("_Item")
 _Result = TypeVar("_Result")
@@ -44,7 +44,7 @@ def forked_map(
             while waiting:
                 yield waiting.popleft().result()
     except BrokenProcessPool as error:
-        raise UserError(_KILLED) from error
+        raise KilledError(_KILLED) from error
 
 
 @contextmanager
@@ -65,7 +65,7 @@ def aside(work: Callable[[], _Result], is_long: bool) -> Iterator[Callable[[], _
         try:
             value, error = reader.recv()
         except (EOFError, OSError):
-            raise UserError(_KILLED) from None
+            raise KilledError(_KILLED) from None
         if error:
             raise error
         return cast(_Result, value)

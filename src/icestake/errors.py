@@ -41,3 +41,7 @@ def noted_in(problems: list[str] | None) -> Iterator[None]:
         if problems is None:
             raise
         problems.append(str(error))
+
+
+class KilledError(UserError):
+    """A worker died, which says nothing of the input."""

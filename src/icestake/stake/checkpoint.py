@@ -119,7 +119,10 @@ class KeptMark:
 
     def __init__(self, check: MarkCheck, disk: Disk) -> None:
         self._check, self._disk, self._stored = check, disk, (False, False)
-        for is_awaited, is_faint in self.SLOT.load(disk):
+        if (rows := self.SLOT.read(disk)) is None:
+            check.inherit(True, False)  # any proof is lost with it, unless a later life can read it
+            self._stored = check.standing
+        for is_awaited, is_faint in rows or []:
             check.inherit(is_awaited, is_faint)
             self._stored = is_awaited, is_faint
         if check.has_mark:

@@ -96,6 +96,22 @@ def test_a_stake_has_seen_the_start_only_if_its_timer_took_it_there(path, clock_
     assert start.early_s() < 0 and start.was_seen == is_seen
 
 
+@pytest.mark.parametrize(
+    ("quiet_s", "slow_s", "is_seen"),
+    [(4000, 420, True), (60, 420, False), (4000, 9e4, False)],
+    ids=["slow", "late", "reset"],
+)
+def test_a_slow_clock_sees_the_start_by_its_neighbours_only_after_quiet_air(path, quiet_s, slow_s, is_seen):
+    clock = SimpleNamespace(now_s=lambda: -slow_s - quiet_s, timer_s=lambda: 500.0, speedup=1.0)
+    start = Start(load_config(path), clock, has_run=False)
+    start.hear([])
+    clock.now_s, clock.timer_s = lambda: -slow_s, lambda: 500.0 + quiet_s
+    assert not start.was_seen
+    start._deframer.messages = lambda _: [SimpleNamespace(sender=each, tick=1) for each in (7, 8)]
+    start.hear([])
+    assert start.why_clock_is_wrong and start.was_seen == is_seen
+
+
 def test_a_file_without_the_key_neither_takes_a_head_start_nor_repays_one(path, boot):
     path.write_text(SAFE + CONFIG)
     assert "head_start = true" in icestake(path, "--planted").output

@@ -1,5 +1,7 @@
 """The crew's own fix checks each receiver. Where it cannot, any disagreement closes the ground."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 from click.testing import CliRunner
@@ -254,6 +256,15 @@ def test_a_faint_miss_gives_one_fixed_doubt_that_outlasts_a_restart_and_ends_wit
     assert doubts_m[0] == 0 and 0.5 < doubts_m[1] == doubts_m[2] == doubts_m[3]
     check.take(Mark(t_s, 0.0, 2.0))
     assert check.review(receiver) and not check.doubt_m
+
+
+def test_a_receiver_waits_for_a_mark_while_its_proof_cannot_be_read(monkeypatch):
+    disk, config = MemoryDisk("a"), SimpleNamespace(needs_mark=True, mark=Mark(0.0, 0.0, 0.0))
+    for is_spoilt in False, True, False:
+        monkeypatch.setattr(MemoryDisk, "is_spoilt", lambda *_, answer=is_spoilt: answer)
+        (check := MarkCheck(MODEL, config.mark)).demand(config, is_new=False)
+        KeptMark(check, disk).update()
+        assert check.is_awaited == is_spoilt
 
 
 @pytest.mark.parametrize("seed", [105, 109])

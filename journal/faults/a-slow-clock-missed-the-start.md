@@ -1,0 +1,15 @@
+# A slow clock missed the survey's start
+
+Entry: new
+
+**Found by** an independent tester (a model), as a fault of the change that decides a stake's past at boot. Release 0.11.0 passes its script.
+
+**How it showed.** Twelve new stakes waited for the start. Eight had clocks seven minutes slow, ended their wait on hearing their neighbours, and counted as wiped.
+With old marks, their unproven receivers were then used, and claimed 1.2 m while 12 m off.
+
+**Cause.** Only a clock that passed the start counted as having seen it.
+
+**Fix.** A stake has also seen it if it listened to quiet air for five rounds, and two neighbours then began within an hour of the start by its clock.
+A wiped stake among running neighbours hears them at once, and a clock that was reset is further off.
+
+**Test.** `test_a_slow_clock_sees_the_start_by_its_neighbours_only_after_quiet_air`.
