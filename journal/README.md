@@ -133,6 +133,7 @@ These twenty shaped today's design. Read them in this order.
 ## GPS receivers
 
 - [A crew enters a mark at the stake](receivers/entering-a-mark.md)
+- [A damaged slot freed a receiver that no mark had proven](receivers/a-damaged-slot-freed-a-receiver.md)
 - [A dispute lapsed, and did not spread](receivers/a-dispute-lapsed.md)
 - [A doubt that no record held](receivers/a-doubt-that-no-record-held.md)
 - [A faint miss of the mark](receivers/a-faint-miss-of-the-mark.md)
@@ -217,6 +218,7 @@ These twenty shaped today's design. Read them in this order.
 - [A roll call tells an outage of GPS from a cut](faults/a-roll-call-of-gps-stakes.md)
 - [A slip too small to be a move](faults/a-slip-too-small-to-be-a-move.md)
 - [A slip while the stakes were off](faults/a-slip-while-switched-off.md)
+- [A slow clock missed the survey's start](faults/a-slow-clock-missed-the-start.md)
 - [A stake that vanished beside long-dead ones was never `lost`](faults/lost-beside-the-long-dead.md)
 - [A stake that was put back raised no `moved` alarm](faults/a-stake-that-was-put-back.md)
 - [A storm passed for a cut](faults/a-storm-passed-for-a-cut.md)
@@ -587,6 +589,7 @@ These twenty shaped today's design. Read them in this order.
 
 ## The record and its checks
 
+- [`check` blamed a killed worker on the record](checking/a-killed-worker-was-blamed-on-the-record.md)
 - [`check` did not judge restored stakes, or miss a killed host's last traffic](checking/traffic-that-check-did-not-miss.md)
 - [`check` excused gaps at any time](checking/check-excused-gaps-at-any-time.md)
 - [`check` excused real losses](checking/check-excused-real-losses.md)
