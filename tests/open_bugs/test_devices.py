@@ -7,8 +7,10 @@ from contextlib import ExitStack, closing
 
 from icestake.engines.device import planting
 from icestake.engines.device.config import load_config
+from icestake.engines.device.disk import own_disk
 from icestake.engines.device.port import Port
 from icestake.engines.device.radio import pack
+from icestake.errors import noted_in
 from icestake.stake.hazard_map.handheld import Handheld
 from tests.engines.device.conftest import CONFIG, SAFE
 from tests.engines.device.test_first_start import switch_on
@@ -78,3 +80,13 @@ def test_every_datagram_that_waited_while_a_handheld_was_held_up_is_dated_from_b
     assert first.t_s == came_s
     expect_failure(request, "a poll reads one datagram, and the rest pass for just heard")
     assert second.t_s == came_s
+
+
+def test_a_stake_that_has_only_waited_in_camp_can_be_told_that_it_is_new(tmp_path, request):
+    config = stake_file(tmp_path)
+    with own_disk(config):  # as a stake does before it waits for the start
+        assert config.disk.exists()
+    with noted_in(refusals := []):
+        planting.give_word(config)
+    expect_failure(request, "any disk passes for one that has been in the survey")
+    assert not refusals
