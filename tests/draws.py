@@ -5,7 +5,8 @@ to a stake's traffic does the same, so one that has no meaning shows as a draw d
 
 A test states safety with `assert`, which no mark excuses. It states progress with `progress`, which notes a miss and
 goes on. Every run that a draw simulates is also checked: a broken `recovery` is a miss, and all else is a *breach*.
-A test whose misses and breaches are exactly those that `draws.toml` marks is an expected failure. Any other fails.
+A test whose misses and breaches are exactly those that `draws.toml` marks is an expected failure. Any other fails, and
+so does one whose breach is over its marked *size*: the check's count of that clause, or the unsafe stake-rounds.
 
     pytest "TEST[draw 3]"     # runs one draw of a listed test
     pytest --draws 8 TEST     # runs any test on eight draws
@@ -13,9 +14,11 @@ A test whose misses and breaches are exactly those that `draws.toml` marks is an
 
 import inspect
 import json
+import os
 import re
 import sys
 import tomllib
+from collections import Counter
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -26,11 +29,18 @@ CHANCE = "WAKE", "LOSS", "JITTER", "DUPLICATE", "DUPLICATE_LAG", "NOISE", "GLITC
 _NUMBER, _SUFFIX = "draw_number", re.compile(r"\[draw \d+\]$|-draw \d+(?=\]$)")
 
 _found = {"misses": {}, "breaches": {}}  # by the test that is running: each one's name, and its detail
+_sizes = Counter()  # of its breaches, over all its runs
+_PID = os.getpid()
 
 
 def progress(name, holds, detail=""):
     if not holds:
-        _found["misses"][name] = str(detail)
+        _keep("misses", name, detail)
+
+
+def _keep(kind, name, detail):
+    assert os.getpid() == _PID, f"{name} fails in a fork, where no mark can excuse it: {detail}"
+    _found[kind][name] = str(detail)
 
 
 def without_draw(nodeid):
@@ -78,9 +88,16 @@ def _checking_every_run():
 def _note(report):
     text, promises, handhelds = report.text(), dict(report.promises), report.handhelds
     progress("recovery", promises.pop("recovery").holds, text)
-    breaches = [f"{name}/{clause}" for name, verdict in promises.items() for clause in verdict.counts]
-    breaches += [f"handhelds/{name}" for name in ("safe", "within_budget") if handhelds and not handhelds[name]]
-    _found["breaches"] |= dict.fromkeys(breaches + ["unjudged"] * bool(report.unjudged), text)
+    sizes = {f"{name}/{clause}": size for name, verdict in promises.items() for clause, size in verdict.counts.items()}
+    if handhelds and not handhelds["safe"]:
+        sizes["handhelds/safe"] = handhelds["unsafe"]
+    if handhelds and not handhelds["within_budget"]:
+        sizes["handhelds/within_budget"] = 1
+    if report.unjudged:
+        sizes["unjudged"] = len(report.unjudged)
+    for name in sizes:
+        _keep("breaches", name, text)
+    _sizes.update(sizes)
 
 
 def pytest_addoption(parser):
@@ -108,7 +125,7 @@ def _draw_of(item):
 
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_protocol(item):
-    for each in _found.values():
+    for each in (*_found.values(), _sizes):
         each.clear()
     if (draw := _draw_of(item)) is None:
         return (yield)
@@ -129,10 +146,33 @@ def pytest_runtest_call(item):
         details = {detail: name for each in _found.values() for name, detail in each.items() if detail}
         item.add_report_section("call", "misses", "\n".join(f"{name}: {detail}" for detail, name in details.items()))
     marks = {kind: TABLES[kind].get(item.nodeid, {}) for kind in _found}
-    if wrong := [_correction(item.nodeid, kind) for kind in _found if _found[kind].keys() != marks[kind].keys()]:
+    wrong = [_correction(item.nodeid, kind) for kind in _found if _found[kind].keys() != marks[kind].keys()]
+    if wrong := wrong + _grown(item.nodeid):
         pytest.fail("\n".join(wrong), pytrace=False)
-    if issues := {issue for each in marks.values() for issue in each.values()}:
+    if issues := issues_of(marks["misses"], marks["breaches"]):
         pytest.xfail(", ".join(f"docs/known-issues.md#{issue}" for issue in sorted(issues)))
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_makereport(item, call):
+    """A skip, or an expected failure of the test's own, excuses no breach."""
+    report = yield
+    if report.skipped and (grown := _grown(item.nodeid)):
+        report.outcome, report.longrepr = "failed", "\n".join(grown)
+        vars(report).pop("wasxfail", None)
+    return report
+
+
+def issues_of(misses, breaches):
+    return {*misses.values(), *(mark["issue"] for mark in breaches.values())}
+
+
+def _grown(nodeid):
+    marked = Counter({name: mark["size"] for name, mark in TABLES["breaches"].get(nodeid, {}).items()})
+    return [
+        f"{name} has size {_sizes[name]}, and {marked[name]} is marked. Fix that, or undo the change that caused it."
+        for name in _sizes - marked
+    ]
 
 
 def _correction(nodeid, kind):
@@ -141,8 +181,8 @@ def _correction(nodeid, kind):
     said = f"{kind}: {found or 'none'}, but marked: {list(marks.get(nodeid, ())) or 'none'}"
     if not found:
         return f"{said}. Delete its line from [{kind}] of tests/draws.toml."
-    if kind == "breaches" and not set(found) <= set(marks.get(nodeid, ())):
-        return f"{said}. Fix that, or undo the change that caused it."
+    if kind == "breaches":
+        return f"{said}. Delete the mark of any that is gone."
     alike = sorted(marks, key=lambda name: name.partition("[")[0] == nodeid.partition("[")[0])
     issues = {name: issue for each in alike for name, issue in marks[each].items()}
     line = ", ".join(f"{json.dumps(name)} = {json.dumps(issues.get(name, 'ISSUE'))}" for name in found)

@@ -18,6 +18,7 @@ ROOT = Path(__file__).parents[1]
 TOY = """
 import itertools
 import pytest
+from icestake.cores import forked_map
 from icestake.engines.sim import run_sim
 from tests.draws import progress
 from tests.world.support import make, pairs
@@ -28,9 +29,9 @@ numbers = itertools.count()
 def draw():
     return next(numbers)
 
-def test_toy(draw, tmp_path):
-    def simulate(**keys):
-        run_sim(make(tmp_path, pairs(2, 40), duration_s=120), tmp_path / "run", 1, **keys)
+def test_toy(draw, tmp_path, request):
+    def simulate(name="run"):
+        run_sim(make(tmp_path, pairs(2, 40), duration_s=120), tmp_path / name, 1)
 
     if draw == 1:
         {body}
@@ -48,10 +49,9 @@ def test_every_listed_draw_and_mark_is_a_test_that_runs():
 
 
 def test_every_mark_names_a_known_issue():
-    marks = [*draws.TABLES["misses"].values(), *draws.TABLES["breaches"].values()]
-    assert all(marks) and {issue for mark in marks for issue in mark.values()} <= anchors(
-        ROOT / "docs" / "known-issues.md"
-    )
+    misses, breaches, known = draws.TABLES["misses"], draws.TABLES["breaches"], anchors(ROOT / "docs/known-issues.md")
+    assert all(misses.values()) and all(breaches.values())
+    assert all(draws.issues_of(misses.get(name, {}), breaches.get(name, {})) <= known for name in misses | breaches)
 
 
 def test_a_draw_changes_the_noise_and_losses_but_not_the_fixed_errors(tmp_path):
@@ -76,15 +76,19 @@ def test_a_draw_changes_the_noise_on_the_bench():
 @pytest.fixture
 def toy(pytester, monkeypatch):
     """Runs three draws, of which the second does `body`. `spoil` gives the check of its run a finding."""
+    check_runs = check.check_runs
 
-    def run(body, spoil=lambda report: None, **marks):
-        def spoilt(*arguments, check_runs=check.check_runs, **keys):
+    def run(body, spoil=lambda report: None, misses=(), breaches=(), size=1):
+        def spoilt(*arguments, **keys):
             spoil(report := check_runs(*arguments, **keys))
             return report
 
         monkeypatch.setattr(check, "check_runs", spoilt)
         monkeypatch.setattr(check.Report, "text", lambda _: "the check's text")
-        marks = {kind: {TOY_1: dict.fromkeys(marks.get(kind, ()), "an-issue")} for kind in ("misses", "breaches")}
+        marks = {
+            "misses": {TOY_1: dict.fromkeys(misses, "an-issue")},
+            "breaches": {TOY_1: {name: {"size": size, "issue": "an-issue"} for name in breaches}},
+        }
         monkeypatch.setattr(draws, "TABLES", {"draws": {"test_toy.py::test_toy": 3}} | marks)
         pytester.makepyfile(test_toy=TOY.format(body=body))
         return pytester.runpytest_inprocess("-p", "no:timeout", plugins=[draws])
@@ -109,11 +113,11 @@ def test_a_mark_excuses_exactly_its_misses(toy, body, marked, outcome):
     toy(body, misses=marked).assert_outcomes(**Counter(["passed", "passed", outcome]))
 
 
-def breaking(name, clause):
+def breaking(name, clause, size=1):
     if name == "handhelds":
-        found = {"safe": True, "within_budget": True, "unjudged": []} | {clause: False}
+        found = {"safe": True, "within_budget": True, "unjudged": [], "unsafe": size} | {clause: False}
         return lambda report: vars(report).update(handhelds=found)
-    return lambda report: report.promises[name].breach(clause, 1, "s0", "broken")
+    return lambda report: [report.promises[name].breach(clause, each, "s0", "broken") for each in range(size)]
 
 
 @pytest.mark.parametrize(
@@ -132,6 +136,30 @@ def test_a_mark_for_a_breach_is_strict_too(toy):
     toy("simulate()").assert_outcomes(passed=3)
     toy("simulate()", breaches=["honest/coverage"]).assert_outcomes(passed=2, failed=1)
     toy("simulate()", breaking("honest", "group"), breaches=["honest/coverage"]).assert_outcomes(passed=2, failed=1)
+
+
+@pytest.mark.parametrize("breach", ["honest/coverage", "handhelds/safe"])
+def test_a_breach_that_outgrows_its_mark_fails(toy, breach):
+    spoil = breaking(*breach.split("/"), size=8)
+    toy("simulate()", spoil, breaches=[breach], size=8).assert_outcomes(passed=2, xfailed=1)
+    toy("simulate()", spoil, breaches=[breach], size=7).assert_outcomes(passed=2, failed=1)
+    toy("simulate(); simulate('again')", spoil, breaches=[breach], size=8).assert_outcomes(passed=2, failed=1)
+
+
+@pytest.mark.parametrize(
+    ("body", "outcome"),
+    [
+        ("simulate(); pytest.skip()", "skipped"),
+        ("simulate(); pytest.xfail()", "xfailed"),
+        ("request.applymarker(pytest.mark.xfail(strict=True)); simulate(); assert False", "xfailed"),
+        ("list(forked_map(simulate, 'ab', 2))", "passed"),
+    ],
+)
+def test_no_skip_expected_failure_or_fork_hides_a_breach(toy, body, outcome):
+    toy(body).assert_outcomes(**Counter(["passed", "passed", outcome]))
+    result = toy(body, breaking("durable", "lost"))
+    result.assert_outcomes(passed=2, failed=1)
+    assert result.ret == pytest.ExitCode.TESTS_FAILED
 
 
 def test_a_broken_recovery_is_a_miss_and_its_failure_prints_the_mark(toy):

@@ -57,7 +57,7 @@ Eighteen of the 32 ceilings were above the true count. The restart at a change o
 A strict mark needs that, and the kernels let the compiler reorder and fuse arithmetic. My first probe was a survey of 60 stakes with collisions and a restart.
 It gave the same errors and reaches, bit for bit, for four of Numba's targets, on one worker and three, and with two hash seeds. I concluded that the wire's rounding absorbs a last bit, and that nothing need be pinned.
 
-That was wrong. The count above had been made with all code held to AVX2. When the same 217 draws ran with this machine's own AVX-512, many had other rows, and three had another outcome. Three draws of one such survey were then run in each of these ways:
+That was wrong. The count above had been made with all code held to AVX2. When the same 217 draws ran with this machine's own AVX-512, many had other rows, and three had another outcome. None of them was a breach: the six-hour partition's draw 3 and the storm's rim's draw 0 lost their misses, and draw 2 of the halves that slid missed `recovery`. Three draws of one such survey were then run in each of these ways:
 
 | varied | rows |
 | --- | --- |

@@ -69,7 +69,7 @@ def visit_two_hosts(folder):
         (second, third, end), (first,) = visited.STOPS
         visit(1, first, "team.json", "--at", f"{X},{Y}")
         along = visit(0, second, "way.json", "--route", folder / "way.csv")
-        blank = visit(0, third, "far.json", "--at", f"{X + 900},{Y}", "--radius", 300, "--rounds", 2, code=1)
+        blank = visit(0, third, "far.json", "--at", f"{X + 900},{Y}", code=1)
         outside = visit(0, end, "no.json", "--at", f"{X + 9000},{Y}", code=2)
         hosts.stop()
     assert "no ground is clear" in blank and "outside the survey" in outside and "the way is clear" in along
@@ -122,6 +122,8 @@ def test_a_visitor_saves_only_ground_among_stakes_that_had_their_places(saved, n
     for stake in np.array(MADE.stakes.ids)[shapely.contains_xy(clear, *MADE.stakes.xy.T)]:
         *_, last = (row for row in rows[stake] if row["t_s"] <= shown.t_s)
         assert max(each["a"] for each in last["region"]) < 10
+        lately = (row for row in rows[stake] if shown.t_s - 6 * ROUND_S < row["t_s"] <= shown.t_s)
+        assert any(max(each["a"] for each in row["region"]) <= 5 for row in lately)
 
 
 @pytest.mark.parametrize(

@@ -17,7 +17,7 @@ from icestake.world.schedule import SLOTS
 from tests.engines.host.lockstep import Lockstep, keep_in_step
 from tests.engines.host.support import eventually, with_stakes
 
-STOPS = [(160, 190, 195), (130,)]  # of each host. Nobody comes to the last of all
+STOPS = [(160, 190, 220), (130,)]  # of each host. Nobody comes to the last of all
 _STATE = struct.Struct("3q")  # one more than the step that is next, and the messages sent before even and odd steps
 _visitors = {}  # by their callers' numbers, which are random. A visitor's lost frames follow from its own
 
