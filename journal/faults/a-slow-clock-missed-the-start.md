@@ -13,3 +13,6 @@ With old marks, their unproven receivers were then used, and claimed 1.2 m while
 A wiped stake among running neighbours hears them at once, and a clock that was reset is further off.
 
 **Test.** `test_a_slow_clock_sees_the_start_by_its_neighbours_only_after_quiet_air`.
+
+**Not traced.** With fresh marks, the tester's script also waits 100 rounds for a route at the office. On a loaded machine it got one in two runs of six, and on 0.11.0 in one of two.
+No stake counted as wiped at its boot in any of them. A stake whose time is changed begins a new life, and that may take its still empty disk for a wiped one (`past.after`).

@@ -6,6 +6,8 @@ An office also counts each among its parts, so one that has lost both copies is 
 """
 
 import hashlib
+import json
+import math
 import re
 from collections.abc import Sequence
 from contextlib import suppress
@@ -74,7 +76,18 @@ def hazard_counts(office: Path) -> set[Count]:
 
 
 def sound_copy(name: str, paths: Sequence[Path]) -> bytes | None:
-    return next((each for each in map(_content, paths) if name_of(each) == name and b'\n  "area": "' in each), None)
+    return next((each for each in map(_content, paths) if name_of(each) == name and _is_a_hazard(each)), None)
+
+
+def _is_a_hazard(content: bytes) -> bool:
+    """A stray file is named by its own checksum, so that alone proves nothing of it."""
+    import shapely  # too large for a host that has no hazard to load
+
+    with suppress(ValueError, LookupError, TypeError, shapely.errors.ShapelyError):
+        facts = json.loads(content)
+        is_whole = isinstance(facts["note"], str) and math.isfinite(facts["t_s"])
+        return is_whole and bool(shapely.from_wkt(facts["area"]))
+    return False
 
 
 def withdrawn_in(runs: Sequence[Path]) -> set[str]:

@@ -11,6 +11,7 @@ import shapely
 from icestake import UserError, open_run, withdraw_hazard
 from icestake.field.handheld_map import read_handheld_map
 from icestake.field.zones.hazard_files import read_hazards, record_hazard
+from icestake.record.hazards import copies_in, sound_copy
 from tests.field.support import HOUR_S, write
 from tests.field.test_commands import TO_METRES, icestake, read
 from tests.field.zones.test_inspections import ACROSS, NOTE, ORIGIN, XY, area_file, inspect
@@ -202,3 +203,15 @@ def test_bad_input_records_nothing(run, tmp_path):
     with pytest.raises(UserError, match="empty"):
         open_run(run).record_hazard(tuple(HOLE), " ", "now")
     assert "No recorded hazard" in icestake("hazard", run)
+
+
+@pytest.mark.parametrize(
+    ("sound", "slip"), [('"note": "', '"note": "2" wide'), ("POLYGON", "POLYGN"), ('"t_s"', '"ts"')]
+)
+def test_a_mistyped_copy_is_refused_by_name_and_is_not_kept_or_passed_on(run, sound, slip):
+    good = run / "hazards" / f"{record(run)}.json"
+    (stray := good.with_name("second moulin.json")).write_text(good.read_text().replace(sound, slip))
+    assert "second moulin.json is missing, damaged or was edited" in icestake("hazard", run, status=2)
+    assert [name for name, paths in copies_in([run]).items() if sound_copy(name, paths)] == [good.stem]
+    stray.unlink()
+    assert closed(run).area
