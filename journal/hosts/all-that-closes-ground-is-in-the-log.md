@@ -18,14 +18,14 @@
 
 An alarm that a dead stake had raised is cleared too, where a restart leaves it standing. A `cut` or an `opening` keeps its bar all the same.
 
-**Places.** A stake's estimate is logged when it first has a place or turns up 5 m from where it was expected, when it has stopped for three rounds or had no evidence for 13, and at the times by which bars ride with the ice. Those are rounds 16, 32, 64 and so on, and then daily.
+**Places.** A stake's estimate is logged when it first has a place or turns up 5 m from where it was expected, when it has stopped for three rounds or had no evidence for 13, and at the times by which bars ride with the ice. Those are rounds 16, 32, 64 and so on, and then daily. It is also [renewed before it has aged](a-logged-place-aged-and-a-hazard-slid.md).
 They return to `inherited/` and not to `estimates/`. `check` would take the time between two such rows for a silence, and with the old folder beside them they would be there twice.
 A stake that stops within three rounds of its host's end is known only by its last such row, which is honest but wider.
 
 **Hazards.** A keeper writes the hazards of the logs that it copies into its own folder, and so logs them in turn. With only successors doing that, a host that was retired, or simply dead, would keep a hazard from the teams though it lay on others' ground.
 A file with no sound copy is not passed on, since one stray file would then close all ground in every folder.
 
-**Upgrade.** At each start a host logs the alarms in its folder that its log lacks, which also covers a kill between the two. If a whole log has no place at all, it logs each stake's last estimate.
+**Upgrade.** At each start a host logs the alarms in its folder that its log lacks, which also covers a kill between the two. If a whole log has no place at all, it logs each stake's last estimate, and [some earlier ones](an-upgraded-host-logged-no-earlier-places.md).
 
 **A wrong guess.** Three rounds without evidence were first taken for a silence. But a settled stake often hears nothing for ten. These are the bytes logged for each stake, from two simulated days of 18 stakes with no fault, replayed through the writer:
 

@@ -1,5 +1,6 @@
 """What closes ground, on its way from one machine's record through its log into a successor's folder."""
 
+import json
 import math
 import random
 import shutil
@@ -20,7 +21,7 @@ from icestake.record.alarms import standing_alarms
 from icestake.record.inherited import inherited_parts, inherited_rows
 from icestake.record.reader import Record
 from icestake.record.writer import RecordWriter
-from icestake.stake.ports import DAY_S, Ellipse, Estimate
+from icestake.stake.ports import DAY_S, USABLE_REACH_M, Ellipse, Estimate, reach_m
 from icestake.storage import ack_log
 from icestake.storage.ack_log import decode, encode
 from icestake.world.run_folder import start_run
@@ -113,6 +114,51 @@ def test_what_an_earlier_release_recorded_goes_into_the_log(share):
         with running(share, number, 900.0) as acks:
             logged = list(Assembler().facts(acks._mirror.own_signs()))
     assert logged[0] == CUT and [each[:3] for each in logged[1:]] == [(120.0, "s3", estimate(120.0))]
+
+
+def test_an_upgraded_host_logs_where_its_stakes_stood_at_each_stop_and_sighting(share):
+    with RecordWriter(share.out, "host0-0") as record:
+        for number in range(170):
+            record.estimate(60.0 * number + 30, "s3", estimate(30.0 * (number >= 90)))
+    record_hazard([share.out], 70 * 60.0, "moulin", shapely.Point(0, 0).buffer(2))
+    with running(share, 1, 171 * 60.0) as acks:
+        places = [each for each in Assembler().facts(acks._mirror.own_signs()) if isinstance(each, Place)]
+    wanted = [(15, 0), (31, 0), (63, 0), (69, 0), (127, 30), (169, 30)]
+    assert [(each.t_s // 60, each.estimate.x) for each in places] == wanted
+
+
+@pytest.mark.parametrize("storm", [range(0), range(120, 140)], ids=["calm", "a storm over a stop"])
+def test_the_picked_estimates_give_a_place_whenever_the_record_does(tmp_path, storm):
+    """A hazard may be seen at any time, and follows only the stakes that had a place then."""
+    picked, times_s = [], [60.0 * number + 30 for number in range(256)]
+    with MirroredRecorder(tmp_path / "old", "host0-0", 1, 3, 60.0) as record:
+        for number, t_s in enumerate(times_s):
+            record.estimate(t_s, "s", estimate(radius_m=9 if number in storm else 2)._replace(growth_m_per_s=7e-4))
+            picked += record.take_facts(t_s)
+    for number, t_s in enumerate(times_s):
+        last = [each for each in picked if each.t_s <= t_s][-1]
+        assert number in storm or reach_m(last.estimate) + 7e-4 * (t_s + 60 - last.t_s) <= USABLE_REACH_M
+    assert len(picked) < 10
+
+
+@pytest.mark.parametrize(
+    ("reports", "is_owed"),
+    [
+        ([{"lacks_readings": True}], True),
+        ([{"lacks_readings": True}, {"lacks_readings": False}], False),
+        ([{"lacks_readings": True, "failing_disks": 0}], False),
+    ],
+    ids=["by 0.11.0", "refilled since", "by this release"],
+)
+def test_a_host_that_lacked_its_readings_before_an_upgrade_is_still_owed_them(share, reports, is_owed):
+    (folder := share.out / "hosts").mkdir(exist_ok=True)
+    for number, report in enumerate(reports):
+        about = {"host": 0, "hosts": 2, "first_s": 600.0 * number}
+        (folder / f"0-{number}.json").write_text(json.dumps(about | report))
+    for number in (2, 3):
+        with life(share, number) as (acks, _):
+            assert acks.lacks_history == is_owed
+        shutil.rmtree(folder, ignore_errors=True)
 
 
 def test_inherited_places_are_for_the_field_tools_alone_and_a_damaged_part_is_inherited_again(share):

@@ -60,7 +60,7 @@ class Acknowledgements:
         self._heritage: Heritage | None = None
         self._majority: Majority | None = None
         self._born_s = share.now_s()
-        self._debt = Debt(share.out / DISKS, disks)
+        self._debt = Debt(share.out, disks)
         self.began_whole = not self._debt.is_owed  # on the logs that its last life left, and that one lacked none
         self._notes: list[Ack] = []  # of the gaps that the reconciliation in progress makes up for
         self._submitted: dict[Reading, Span | None] = {}  # in this life, with their places in the log until confirmed
@@ -118,7 +118,7 @@ class Acknowledgements:
         if not self.began_whole and self._born_s < self._share.scenario.duration_s:
             self._debt.incur()
         if self._heritage and self.began_whole:
-            self._heritage.log_last_places()
+            self._heritage.log_earlier_places()
 
     def start_stakes(self, first_s: float) -> None:
         """None of this life wakes before then."""

@@ -8,15 +8,20 @@ from functools import partial
 from pathlib import Path
 
 from icestake.engines.host.disk_full import with_room
+from icestake.errors import noted_in
 from icestake.files import make_folder, write_whole
+from icestake.record.machines import reports_in
+from icestake.storage.copies import DISKS
 
 FILE = "refilling"
 
 
 class Debt:
-    def __init__(self, in_run: Path, disks: Path) -> None:
-        self._paths = in_run / FILE, disks / FILE
+    def __init__(self, run: Path, disks: Path) -> None:
+        self._paths = run / DISKS / FILE, disks / FILE
         self.is_owed = any(path.exists() for path in self._paths)
+        if _was_owed_unmarked(run):
+            self.incur()  # before this life's report supersedes that one
 
     def incur(self) -> None:
         self.is_owed = True
@@ -30,6 +35,14 @@ class Debt:
         for path in self._paths:
             with suppress(OSError):
                 path.unlink()
+
+
+def _was_owed_unmarked(run: Path) -> bool:
+    """Up to release 0.11.0 only the newest report said so. Later ones, which count failing disks, say it of more."""
+    newest = {}
+    with noted_in([]):
+        newest = max(reports_in(run), key=lambda report: report.get("first_s") or 0.0, default={})
+    return bool(newest.get("lacks_readings")) and "failing_disks" not in newest
 
 
 def _mark(path: Path) -> None:

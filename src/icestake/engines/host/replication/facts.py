@@ -2,12 +2,14 @@
 
 import hashlib
 import json
+import math
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
-from icestake.stake.ports import Ellipse, Estimate
+from icestake.stake.ports import DAY_S, Ellipse, Estimate
 from icestake.storage.ack_log import Ack, Sign, sign
 
+_FIRST_ROUNDS = 16
 _PIECE_CHARS = 240  # with their count before them, they fit a sign's text
 
 
@@ -41,6 +43,13 @@ class HazardFile(NamedTuple):
 
 Fact = AlarmRow | Place | HazardFile
 _SIGNS = {AlarmRow: Sign.ALARM, Place: Sign.PLACE, HazardFile: Sign.HAZARD}
+
+
+def stop_after(t_s: float, round_s: float) -> float:
+    """When all places are next due. Times lie twice as far apart until they are daily, as the stops of a `Trail` do."""
+    first_s = _FIRST_ROUNDS * round_s
+    early_s = first_s * 2 ** math.ceil(math.log2(max(t_s / first_s, 1)))
+    return min(early_s, math.ceil(t_s / DAY_S) * DAY_S)
 
 
 def signs_of(facts: Iterable[Fact]) -> list[Ack]:

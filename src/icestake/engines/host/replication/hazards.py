@@ -4,6 +4,7 @@ A keeper writes those of the logs that it copies into its own folder too, and so
 host's, and must not wait for a successor that may never come.
 """
 
+import json
 import math
 import time
 from collections.abc import Callable, Iterable
@@ -29,6 +30,15 @@ class Hazards:
         if is_own:
             self._logged.add((hazard.name, hazard.content is None))
         self._write(hazard)
+
+    def sightings_s(self) -> list[float]:
+        """When those of the folder were seen."""
+        times_s = []
+        with suppress(OSError, UserError):
+            for name, paths in copies_in([self._run]).items():
+                if content := sound_copy(name, paths):
+                    times_s.append(json.loads(content)["t_s"])
+        return times_s
 
     def work(self) -> None:
         if time.monotonic() >= self._due_s:

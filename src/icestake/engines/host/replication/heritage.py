@@ -9,8 +9,9 @@ import math
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
+from itertools import pairwise
 
-from icestake.engines.host.replication.facts import AlarmRow, Assembler, Fact, HazardFile, Place, signs_of
+from icestake.engines.host.replication.facts import AlarmRow, Assembler, Fact, HazardFile, Place, signs_of, stop_after
 from icestake.engines.host.replication.hazards import Hazards
 from icestake.engines.host.share import Share
 from icestake.errors import UserError, noted_in
@@ -67,12 +68,19 @@ class Heritage:
         if signs := signs_of(facts):
             self._log(signs)
 
-    def log_last_places(self) -> None:
-        """If a whole log has none, as after an upgrade: a stake that has vanished already will publish no other."""
+    def log_earlier_places(self) -> None:
+        """If a whole log has none, as after an upgrade: those of each stop, of each hazard's sighting, and the last."""
         earlier, self._unlogged = self._unlogged, None
-        if earlier:
+        if not earlier:
+            return
+        last_s, stops_s = earlier.last_t_s or 0.0, [0.0]
+        while stops_s[-1] < last_s:
+            stops_s.append(stop_after(stops_s[-1] + 1, self._share.scenario.round_s))
+        times_s = sorted({each for each in (*stops_s, *self._hazards.sightings_s()) if 0 < each < last_s})
+        for after_s, until_s in pairwise([-math.inf, *times_s, math.inf]):
             with suppress(UserError):
-                self.log(_places_of(earlier.last_rows(-math.inf, math.inf)))
+                rows = earlier.last_rows(after_s, until_s)
+                self.log(_places_of(rows.take(rows.t_s > after_s)))
 
     def take(self, signs: Sequence[Ack], is_own: bool) -> None:
         """As another machine gives them."""
