@@ -30,11 +30,13 @@ These twenty shaped today's design. Read them in this order.
 
 ## Targets, structure and testing
 
+- [A mark excused a breach of any size](project/a-mark-excused-a-breach-of-any-size.md)
 - [A rate excused broken promises, so each draw is now a test](project/a-rate-excused-broken-promises.md)
 - [A second reading of the strict draws, and of every other changed test](project/a-second-reading-of-the-strict-draws.md)
 - [A table of cases, and rates for the tests that luck decides](project/a-table-of-cases-and-rates.md)
 - [A test judged a handheld while its hosts stopped](project/a-test-judged-a-handheld-while-its-hosts-stopped.md)
 - [After a second whole run of the main job](project/after-a-second-whole-run.md)
+- [After the first stage of 0.12.0: speed, and the worst bugs](project/after-the-speed-stage-of-0.12.0.md)
 - [Clocks that wait](project/clocks-that-wait.md)
 - [Five tests that two redraws broke](project/what-a-partial-list-redrew.md)
 - [Four tests that the redraw of format 8 left failing](project/what-format-8-redrew.md)
@@ -443,12 +445,14 @@ These twenty shaped today's design. Read them in this order.
 - [A key whose recorders were all lost was granted again](hosts/a-key-whose-recorders-were-all-lost.md)
 - [A late reply confirmed another call](hosts/a-late-reply-confirmed-another-call.md)
 - [A log that was rebuilt from the record gave a replacement no rows](hosts/a-rebuilt-log-had-no-acknowledgements.md)
+- [A logged place aged, and a hazard slid away unseen](hosts/a-logged-place-aged-and-a-hazard-slid.md)
 - [A lone host lost every reading when its `--data` folder was cleaned](hosts/a-lone-host-and-a-cleaned-folder.md)
 - [A lone host's new crevasse was unseen from another machine](hosts/readings-out-of-reach.md)
 - [A lost machine's log was never copied again](hosts/orphaned-logs.md)
 - [A lost machine's readings could be read only at the end](hosts/lost-machines-logs-were-unread.md)
 - [A mended record was still refused](hosts/a-mended-record-was-still-refused.md)
 - [A minority of the hosts acknowledged readings](hosts/a-minority-acknowledged.md)
+- [A mistyped file of a hazard was kept for good](hosts/a-mistyped-hazard-was-kept-for-good.md)
 - [A name was trusted after its folder's sync had failed](hosts/names-after-a-failed-sync.md)
 - [A new address emptied every `--data` disk](hosts/new-address-emptied-the-disks.md)
 - [A new address needed a restart of every host](hosts/replacing-hosts.md)
@@ -483,6 +487,8 @@ These twenty shaped today's design. Read them in this order.
 - [An I/O error while disks were copied ended a host](hosts/an-io-error-while-disks-were-copied.md)
 - [An old `--data` folder replaced a lone host's newer disks](hosts/an-old-data-folder-replaced-newer-disks.md)
 - [An ousted machine acknowledged readings](hosts/a-forgotten-takeover.md)
+- [An upgrade forgot what a host was owed](hosts/an-upgrade-forgot-what-a-host-was-owed.md)
+- [An upgraded host logged no earlier places](hosts/an-upgraded-host-logged-no-earlier-places.md)
 - [An upgraded run collected one reading under two ids](hosts/two-ids-after-an-upgrade.md)
 - [Answering `ask` on a busy host](hosts/asking-a-busy-host.md)
 - [Busy hosts](hosts/busy-hosts.md)
