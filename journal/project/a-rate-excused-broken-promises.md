@@ -45,8 +45,8 @@ No assertion of safety failed, and no draw broke `budget`, `durable` or `widenin
 | no map shows a gap as clear | 4 of 4 | A third slip about 4 m, and coverage is under 90% for 7 or 8 rounds. The worse handheld is unsafe in 1 to 2% |
 | the old range list | 2 of 8 | Three stakes of 36 are moved, and in round 44 a sound one is 63 m off with a reach of 32 m. The test called `check`, but missed no assertion |
 
-The first three never called `check`. No design keeps coverage in the round in which a quarter of the stakes are moved, but twenty rounds are the late `cut`'s doing. The last is new, and is not traced.
-They are marked because they are older than the check that found them. Nobody has tried to mend them since.
+The first three never called `check`. No design keeps coverage in the round in which a quarter of the stakes are moved, but twenty rounds are too many. The last is new.
+They are marked because they are older than the check that found them. The later attempts are those for [a carried block](../faults/a-carried-block-waits-for-proof.md) and for [the sound stake](../faults/a-strangers-list-folded-a-sound-patch.md).
 
 The 33 other cases of those tests added four marks: two more gaps that tear every link, a `recovery` that was never asked for, and the busy hour after a silence, whose mark had not been strict.
 
