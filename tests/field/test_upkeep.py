@@ -136,9 +136,11 @@ def test_an_office_is_told_where_a_gateway_is_missing_and_its_fleet_gets_the_fil
     assert "new-2    gateway" not in icestake("upkeep", office)
 
 
-@pytest.mark.parametrize(("written_off", "is_lifted"), [("20h", False), ("30h", True)])
+@pytest.mark.parametrize(
+    ("until_h", "written_off", "is_lifted"), [(99, "20h", False), (99, "30h", True), (8, "34h", True)]
+)
 def test_a_stake_that_is_heard_after_its_write_off_counts_again_though_it_has_no_place(
-    tmp_path, written_off, is_lifted
+    tmp_path, until_h, written_off, is_lifted
 ):
     def published(xy, rng, t_s, sound=staged.estimates):
         (own := sound(xy, rng, t_s)).ellipses[30, 2:4] = 900.0
@@ -149,6 +151,6 @@ def test_a_stake_that_is_heard_after_its_write_off_counts_again_though_it_has_no
         return links.without((links.a[link] == 30) | (links.b[link] == 30))
 
     with mock.patch.object(staged, "estimates", published):
-        run = dying(tmp_path, [30], lambda hour: hour < 24, means=unranged)
+        run = dying(tmp_path, [30], lambda hour: hour < 24 if until_h > 24 else hour > until_h, means=unranged)
     write_off(run, "S30", at=written_off)
     assert is_clear(run, 30) == is_lifted

@@ -107,7 +107,11 @@ def test_a_row_that_may_have_come_before_the_numbers_or_after_is_not_guessed_at(
     given = numbers(fleet)
     said = run("stake", fleet.parent / "new.toml", "--write", name, "--scenario", fleet / "scenario.toml")
     assert said.exit_code == 2 and "sweep_number" not in (fleet / "stakes.csv").read_text()
-    Path(said.output.partition("make the folder ")[2].partition(". If")[0]).mkdir()
+    (sign := Path(said.output.partition("make the empty file ")[2].partition(". If")[0])).parent.mkdir()
+    assert (
+        run("stake", fleet.parent / "new.toml", "--write", name, "--scenario", fleet / "scenario.toml").exit_code == 2
+    )
+    sign.touch()
     assert load_config(written(fleet, name)).told.number == given[name] and numbers(fleet) == given
 
 
@@ -118,6 +122,7 @@ def test_an_added_row_renumbers_no_stake_of_an_upgraded_fleet(fleet, is_written_
     if is_written_since:
         assert load_config(written(fleet, "s4")).told.number == given["s4"]
     add_row(fleet, "new", 425_110)
+    (fleet / "new").mkdir()
     assert load_config(written(fleet, "new")).told.number == len(IDS)
     assert numbers(fleet) == given | {"new": len(IDS)}
 

@@ -210,6 +210,17 @@ def test_an_office_with_rounds_of_an_hour_bars_a_gap(tmp_path):
     assert all(office.at(f"{hour}h").ground.gaping.contains(MOULIN) for hour in (44, 48))
 
 
+def test_a_simulated_list_takes_over_no_fleet_and_joins_no_crews_list_of_the_same_import(desk):
+    icestake("readings", desk.forecast.parent, "--out", listed := desk.root / "forecast.csv")
+    desk.take(desk.spool, "--take-over")
+    assert desk.take(listed, "--take-over", out="practice").exit_code == 0
+    assert "--take-over" not in desk.take(desk.spool).output
+    crews = shutil.copy(listed, desk.root / "crews.csv")
+    said = desk.take(listed, crews, "--of-this-survey", crews, out="new")
+    assert said.exit_code == 1 and "forecast.csv is simulated" in said.output
+    assert "holds a simulated survey" not in desk.take(desk.spool, out="new").output
+
+
 def test_a_simulated_office_that_takes_over_touches_neither_the_fleets_office_nor_its_hazards(desk):
     desk.take(desk.spool, "--take-over")
     name = desk.record()

@@ -550,7 +550,8 @@ class Moment:
         if not (seen_s := write_offs(self.survey.inspections, self.t_s)):
             return set()
         since_s = {self.stakes.names[stake]: -math.inf for stake in self._unheard}
-        speaking = seen_s.keys() & since_s.keys() & {*self.stakes.ids}
+        heard_s = zip(self.stakes.ids, self.stakes.t_s.tolist(), strict=True)
+        speaking = {name for name, t_s in heard_s if name in since_s and t_s > seen_s.get(name, math.inf)}
         for t_s in {seen_s[name] for name in speaking}:
             then = self.survey.at(t_s)
             for name in speaking - {*then.stakes.take(~then.vanished).ids}:

@@ -3,7 +3,7 @@
 import os
 import tomllib
 from contextlib import suppress
-from itertools import compress
+from itertools import compress, takewhile
 from pathlib import Path
 from typing import Any
 
@@ -24,7 +24,7 @@ from icestake.stake.gnss.mark_check import can_prove
 from icestake.world.document import read_bytes
 from icestake.world.scenario import SCENARIO_FILE, Scenario, load_scenario
 
-EARLIER_FILE = "first-install.txt"
+EARLIER_FILE, _NUMBERED_FILE = "first-install.txt", "was-numbered"
 _EARLIER = b"Release 0.10.0 or an earlier one provisioned this fleet, so its stakes' files must suit that release.\n"
 
 
@@ -59,21 +59,20 @@ def stake_text(source: str, stake_id: str, devices: Devices) -> str:
 
 def _held_numbers(fleet: Path, scenario: Scenario) -> dict[str, int]:
     """Release 0.11.0 handed out the ranks of whatever rows it found. They are today's, unless a row came later."""
-    ids = scenario.stakes.ids
-    if not (added := {name for name in ids if not any(path.parent.is_dir() for path in _places_of(fleet, name))}):
-        return {}
-    files = {name: _file_of(fleet, name) for name in ids if name not in added}
-    held = {
-        name: number for name, path in files.items() if path and (number := _document(path).get("number")) is not None
-    }
-    if len({*held.values()}) < len(files):
-        folder = _places_of(fleet, name := min(added))[0].parent
-        raise UserError(
-            f"{scenario.sources['stakes']} has no numbers yet, and running stakes' numbers depend on when {name!r} was "
-            f"added. If that was before their files were last written, make the folder {folder}. "
-            "If it was after, take its row out, write any other stake's file once, and put the row back"
-        )
-    return held
+    places = {name: _places_of(fleet, name) for name in scenario.stakes.ids}
+    filed = {name: path for name, paths in places.items() for path in paths if os.path.isfile(path)}
+    numbers = (_document(path).get("number") for path in filed.values())
+    held: dict[str, Any] = dict(zip(filed, takewhile(lambda number: number is not None, numbers), strict=False))
+    if len({*held.values()}) == len(filed):
+        return held
+    for name, (path, *_) in places.items():
+        if name not in filed and not (sign := path.with_name(_NUMBERED_FILE)).exists():
+            raise UserError(
+                f"{scenario.sources['stakes']} has no numbers yet, and running stakes' numbers depend on when {name!r} "
+                f"was added. If that was before their files were last written, make the empty file {sign}. "
+                "If it was after, take its row out, write any other stake's file once, and put the row back"
+            )
+    return {}
 
 
 def _shared_of(sample: Path, own: Path | None, scenario: Scenario, stake_id: str, devices: Devices) -> dict[str, Any]:

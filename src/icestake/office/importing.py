@@ -27,7 +27,7 @@ from icestake.office.tables import Tables, read_part, read_parts
 from icestake.office.tapes import is_tape_table, read_tapes
 from icestake.record.hazards import carry_hazards, hazard_counts
 from icestake.record.office_parts import Count, add_counts, altered, as_text, flaws_of, parsed, read_counts, shortfalls
-from icestake.record.origin import UNKNOWN_YET, Origin, refuse_slow_clock
+from icestake.record.origin import SIMULATED, UNKNOWN_YET, Origin, refuse_slow_clock
 from icestake.stake.ledger.disk import reading_id, stem_of
 from icestake.stake.ports import DAY_S, Reading
 from icestake.stake.uplink.parcels import READINGS, RECORD
@@ -94,12 +94,23 @@ class _Import:
         """Offices are read first, but of real and simulated sources, a new folder takes the real ones."""
         is_real = any(kind == Kind.PARCELS or (kind == Kind.OFFICE and Origin.of(path).is_real) for kind, path in found)
         self._foreseen = Origin(is_real=is_real and not self._origin.is_simulated)
-        has_simulated = any(kind == Kind.OFFICE and Origin.of(path).is_simulated for kind, path in found)
+        lists = {self._is_simulated_list(path) for kind, path in found if kind == Kind.LIST} - {None}
+        self._had_readings |= False in lists
+        has_simulated = True in lists or any(
+            kind == Kind.OFFICE and Origin.of(path).is_simulated for kind, path in found
+        )
         self._may_be_real = not self._origin.is_simulated and (is_real or self._origin.is_real or self._had_readings)
         is_simulated = self._origin.is_simulated or (has_simulated and not self._may_be_real)
         self.authority = Authority(
             Path(self._scenario.name).resolve(), self._out, self._scenario.designation, is_simulated
         )
+
+    def _is_simulated_list(self, path: Path) -> bool | None:
+        """None for a table of tapes, which any office takes, and for a file that cannot be read."""
+        with suppress(OSError, UserError):
+            if not is_tape_table(path):
+                return SIMULATED.encode() in readable_bytes(path) and not self._belonging(path).is_vouched
+        return None
 
     def take_hazards(self, offices: Sequence[Path], takes_over: bool) -> None:
         """Before any row, so that the folder never has a map without them. The fleet's own are always among them.
