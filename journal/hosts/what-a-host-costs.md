@@ -11,23 +11,33 @@ A supervisor took 0.030 cores, its emulator 0.007, and their stakes 0.022. The g
 
 | part of the supervisor | share |
 |---|---|
-| chores, run at each of some 70 turns a second, whatever had woken it | 44% |
+| chores, run at each of some 70 turns a second, whatever had woken it | 40% |
 | packets | 21% |
 | measuring memory for the report, every 5 s, on a thread | 13% |
 | waking up | 8% |
-| steps, and the rest | 14% |
+| steps, and the rest | 18% |
 
 ## Changes
 
 | change | what it gains by itself |
 |---|---|
-| Chores run when a packet or message that can give them work has *stirred* them, and otherwise twice a beat, 4 times a second at least. Gossip keeps its own timer. | Their 13 ms a second became 4. |
+| Chores run when a packet or message that can give them work has *stirred* them, and otherwise twice a beat, 4 times a second at least. Gossip keeps its own timer. | Their 12 ms a second became 4. |
 | Memory is measured after a quarter of the time run so far, and at the end. | Of 4 ms a second, 1 is left after a minute, and less later. |
 | A gossip table is packed by a small compressor, and merged with fewer array operations. | Nothing that shows through the noise. Most of a call's cost is its cold caches. |
 | A host that returns compares digests before it works out its scenario's essence. | About 0.4 s of its launch, by the profile |
 | Stakes give way on any host of a survey over 200 stakes, and not only on a host that has so many itself. | See `ask`, below. |
 
-The first two shares are from the profile. Together, the supervisor went from 0.030 to 0.018 cores with the profiler on.
+The chores' gain is from the profile. That of the memory is what the profile of the first thread leaves unexplained.
+
+The first three changes were timed together against their parent commit, in turn, on a machine that ran nothing else. Sixteen hosts shared four cores, for 30 s each time.
+
+| cores a host | first pair | second | third |
+|---|---|---|---|
+| supervisor, before | 0.032 | 0.034 | 0.037 |
+| supervisor, after | 0.018 | 0.026 | 0.023 |
+| stakes, before; after | 0.031; 0.033 | 0.036; 0.082 | 0.075; 0.062 |
+
+I gave the hosts too little time to load, so in the last three runs the cold start reached into the measured time, as their stakes show. Only the first pair is of calm alone.
 
 **What went wrong.** Packets that wait for a name to be looked up were passed on in the chores, and expire after 0.25 s, which had become the chores' own period. No test saw it, since tests list addresses. They now have a timer of their own.
 
@@ -47,8 +57,8 @@ With a fifth machine that was three times slower and lost a fifth of its time to
 
 ## What stands in the way
 
-A host of 20 stakes wakes 85 times a second, for 60 packets and its timers. Python that only wakes, checks one signature and sends one datagram takes 88 µs here. So the floor for this traffic is 0.007 cores, a third of the stakes' cost, and the supervisor is at about twice that.
-The emulator adds 0.007, nearly all of it some hundreds of NumPy calls a step, on arrays of two or three stakes. Together the floor and the emulator are over the target. Both are nearly the same for 20 stakes as for a few hundred, so fewer and larger hosts do not have this problem.
+A host of 20 stakes wakes 85 times a second, for 60 packets and its timers. Python that only wakes, checks one signature and sends one datagram takes 88 µs here. So the floor for this traffic is 0.007 cores, a third of the stakes' cost, and the supervisor is at 2.5 times that here.
+The emulator adds 0.007, nearly all of it some hundreds of NumPy calls a step, on arrays of two or three stakes. Together the floor and the emulator are over the target. Neither grows much with a host's stakes, so this is a problem of small hosts.
 
 | option | why not |
 |---|---|
