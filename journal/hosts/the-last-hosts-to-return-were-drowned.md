@@ -18,6 +18,8 @@ The other call that repeats by itself, for a returned host's logs, now leaves a 
 
 **What failed.** The first try asked no host that gossip calls silent, as the tester had proposed. `test_stalling_hosts_learn_the_keys_after_a_reboot_of_all_without_asking_everyone_over_and_over` showed the flaw: when all hosts stall, gossip is slower than the lease, everyone looks silent, and nobody learns anything.
 
+[On the same number of machines](a-thousand-hosts-on-sixty-three-machines.md), all hosts then voted after 67 s, and none was ousted.
+
 **Cost.** A host that is heard by gossip, and yet drops six questions in a row, waits up to 20 s for the next among 1,000.
 
 Tests: `test_a_thousand_hosts_that_wait_for_one_ask_it_fifty_times_a_second_between_them`, where it was 2,000, and the others of `tests/engines/host/transport/test_load.py`.

@@ -57,6 +57,8 @@ With a fifth machine that was three times slower and lost a fifth of its time to
 
 ## What stands in the way
 
+[At full size](a-thousand-hosts-on-sixty-three-machines.md) the hosts now cost 1.86 times their stakes, and the slowest 1% of `ask` take 158 ms. Both targets are missed.
+
 A host of 20 stakes wakes 85 times a second, for 60 packets and its timers. Python that only wakes, checks one signature and sends one datagram takes 88 µs here. So the floor for this traffic is 0.007 cores, a third of the stakes' cost, and the supervisor is at 2.5 times that here.
 The emulator adds 0.007, nearly all of it some hundreds of NumPy calls a step, on arrays of two or three stakes. Together the floor and the emulator are over the target. Neither grows much with a host's stakes, so this is a problem of small hosts.
 
