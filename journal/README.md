@@ -189,6 +189,7 @@ These twenty shaped today's design. Read them in this order.
 
 - [A `cut` ended with no evidence about its link](faults/cuts-that-ended-without-evidence.md)
 - [A block beyond a gap that frames still cross took its old place again](faults/a-gap-that-frames-still-cross.md)
+- [A block that is carried off waits for proof](faults/a-carried-block-waits-for-proof.md)
 - [A block that rifts away leaves its regions](faults/a-block-that-rifts-away.md)
 - [A checkpoint under a new box](faults/a-checkpoint-under-a-new-box.md)
 - [A district of long radios](faults/a-district-of-long-radios.md)
@@ -224,6 +225,7 @@ These twenty shaped today's design. Read them in this order.
 - [A stake that vanished beside long-dead ones was never `lost`](faults/lost-beside-the-long-dead.md)
 - [A stake that was put back raised no `moved` alarm](faults/a-stake-that-was-put-back.md)
 - [A storm passed for a cut](faults/a-storm-passed-for-a-cut.md)
+- [A stranger's old list folded a sound stake's patch](faults/a-strangers-list-folded-a-sound-patch.md)
 - [A survey that was moved whole blamed all its receivers](faults/a-survey-that-is-moved-whole.md)
 - [A suspicion must not spread](faults/a-suspicion-must-not-spread.md)
 - [A timer, not evidence, ended the doubt after a slip](faults/a-timer-ended-a-slip.md)
@@ -954,6 +956,7 @@ These twenty shaped today's design. Read them in this order.
 - [Two offices' parts of one name and size passed for copies](office/two-offices-parts-of-one-size.md)
 - [Unsafe files are refused, and doubtful settings take the safer side](office/unsafe-files-are-refused.md)
 - [What a bit vouches for](office/what-a-bit-vouches-for.md)
+- [What a second tester broke in the later fixes](office/what-a-second-tester-broke.md)
 - [What a tester broke in the fixes of files' origins](office/what-a-tester-broke-in-the-files-origins.md)
 - [What one gateway can carry](office/a-gateways-roofline.md)
 
