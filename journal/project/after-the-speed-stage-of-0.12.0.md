@@ -6,6 +6,7 @@
 | --- | --- | --- | --- | --- |
 | `frostmark`: the sim's CPU seconds; the whole command | 15,000; over 885 s | 7,390; 291 s | 7,500; 420 s | [one run](../engines/where-the-time-goes-after-compiling.md), on another machine than 0.11.0's |
 | the sim's CPU over 0.11.0's, on one machine | 1 | 0.55 to 0.62 | 0.5 | one full-size pair, and [small alternating runs](../engines/a-compiled-twin-of-the-stake.md) |
+| the whole command on 4,500 stakes, over 0.11.0's: wall; CPU | 1 | 0.48; 0.47 | | three alternating runs each. A first try on 8,000 stakes cut 0.11.0 off at 300 s, where this took 149 |
 | the main job with its check | 42 minutes | 14, with the first build | 20 | one run |
 | the sim's cores are busy | 69% | 93 to 99% | 90% | four full-size runs |
 | a stake-round in the third month, over the first week | 2.5 | 1.44 | 1.5 | [one season](../engines/a-stakes-cost-grew-with-its-logs.md) |
@@ -13,7 +14,7 @@
 | among 1,000 hosts: their CPU over their stakes' | 3.1 | **1.86** | 0.5 | [one run](../hosts/a-thousand-hosts-on-sixty-three-machines.md), in which no living host was ousted and all five promises held |
 | there, the slowest 1% of `ask`: in calm; as a machine dies | 391; 462 ms | **158; 274** | 50; 100 | the same |
 | there, `check` on eight cores | 836 s | **214** | 150 | the same |
-| `.ci/run` | 34 minutes | **26,** on a loaded machine | 20 | one run |
+| `.ci/run` | 34 minutes | **21,** and 26 on a loaded machine | 20 | one run each |
 
 ## Bugs
 
