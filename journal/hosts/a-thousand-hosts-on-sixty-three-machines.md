@@ -13,6 +13,8 @@ A rehearsal on five machines comes first, with as many hosts on each, to try the
 | `honest`; `recovery` | broken; unchecked | **hold** | hold |
 | `budget`, `durable`, `widening` | hold | hold | hold |
 | worst coverage; misleading stakes; open share | 99.8%; none; 0.84 | 99.8%; none; 0.84 | |
+| acknowledged readings; missing without the lost folders | 874,038; 0 | 854,554; 0 | 0 |
+| confirmed submissions; missing, or with another value | 28,602; 0 | 25,708; 0 | 0 |
 | hosts' own CPU, in core-seconds | 138,192 | 75,551 | |
 | over their stakes' | 3.1 | 1.86, and 1.6 in calm | 0.5: **missed** |
 | slowest 1% of `ask`: calm; as a machine dies | 391; 462 ms | 158; 274 ms | 50; 100 ms: **missed** |
@@ -23,6 +25,8 @@ A rehearsal on five machines comes first, with as many hosts on each, to try the
 
 **Method.** One run of `benchmarks.thousand` at dbb734d9, with the earlier run's seed, speed-up, rounds, storm and faults. 1,000 hosts and 48 spares were dealt round 63 four-core virtual machines, each a rack. Their traffic went through tunnels. They lost 7% of their time to other work in calm, and the worst 43%; the earlier run's lost 11%.
 Each second, clients sent 1,000 `ask`, 20 `submit`, and a `status` to each rack. One host was killed in round 46, eight racks were cut off from 150 to 165, a rack was lost in 195, and all lost power in 240, for 17 s.
+
+Readings and submissions were looked for in the surviving folders' `acks/`, and `check` judged the stakes' disks.
 
 The earlier run's scripts were not kept, so these are new, and the two runs are not a controlled pair. This one had no `collect` and none of the audit's clients. Its most-asked host had 10% of the calls, where that one's had about 6%. It also has all the other changes since 0.11.0, such as the rule for takeovers and the quicker `check`.
 
@@ -68,4 +72,5 @@ Clients gave up after 5 s and 40 rounds. The dead hosts' stakes are left out of 
 
 - A supervisor takes 0.030 cores in calm, as much as its stakes and more. [What stands in the way](what-a-host-costs.md#what-stands-in-the-way) is the number of its wakes.
 - As before, 2.6% of submissions in calm are not acknowledged in 40 rounds. Most that failed in the whole run had no word from the other stake. That was not traced.
+- `readings` of the surviving folders took **798 s** on one core, where the earlier run's took 477. It wrote 14.7 million rows, none of which had been collected. Why it was slower was not traced. It exited with 1, since a lost rack's hosts might have acknowledged readings among themselves.
 - `check` leaves the hosts' 14,664 skipped rounds out of `honest`, and the last 720 s of one declared fault out of `widening`.
