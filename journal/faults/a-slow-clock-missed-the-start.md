@@ -16,3 +16,6 @@ A wiped stake among running neighbours hears them at once, and a clock that was 
 
 **Not traced.** With fresh marks, the tester's script also waits 100 rounds for a route at the office. On a loaded machine it got one in two runs of six, and on 0.11.0 in one of two.
 No stake counted as wiped at its boot in any of them. A stake whose time is changed begins a new life, and that may take its still empty disk for a wiped one (`past.after`).
+
+**Still open.** Another tester switched such stakes on under five rounds before the start. They count as wiped, and use their unproven receivers, as on 0.11.0.
+No length of wait ends that. The cause is that a wiped stake's receiver is trusted without a proof, so the proof must be kept where a wipe does not reach it, or be asked for again.

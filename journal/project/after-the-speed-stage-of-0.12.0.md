@@ -24,7 +24,7 @@ Every row that was marked for this stage has a fix, a test and a file in this jo
 - **Three scripts no longer set up, and are restated as tests.** Those of keeper-5 and keeper-6 read a key as plain TOML, which is what stopped the first install. That of core-16 enters an older mark over a newer one.
   Copies of keeper-5's and core-16's that allow for this exit with 0.
 - **Three independent testers (models) made 13 finds in the fixes and beside them.** Twelve are fixed. The one that is open is that `--planted` is refused after a trial in camp.
-  A fourth tried those twelve fixes, and made five more. Four are fixed, and no tester has tried that. The fifth is a refusal that the changelog names.
+  A fourth tried those twelve fixes, and made six more, though it only read the hosts' and the handheld's. Four are fixed, and no tester has tried that. One is a refusal that the changelog names, and one is [open](../faults/a-slow-clock-missed-the-start.md).
 - **The first count of marked draws is 83 of 217,** and four other cases. It is the same before and after this stage's changes to the stake. Sixteen of the marks are breaches of `honest` or unsafe handhelds that 0.11.0 has too, and each states its size.
 - **48 known issues still have no test.** Most need real-time hosts, an earlier release or a large run.
 
@@ -43,3 +43,5 @@ Every row that was marked for this stage has a fix, a test and a file in this jo
 3. Teams saw 0.20 of the clear way ahead in the main job on seed 97622, and `recovery` broke again. A whole run now takes a quarter of an hour, so both can be traced.
 4. Leads from the testers, by reading: `PatientDisk` may commit a stale state over a newer one, since `severed_links` and `failure_detector` remember only writes that succeeded. A disk that is set aside is not noted until the next wake.
    A host's inherited clearing of an alarm may pass for a true one. Slides of under 5 m log no place. A takeover among loaded hosts once took 37 s.
+   `upkeep --fleet` numbers an unnumbered table without the check that `stake --write` makes. Three never-heard stakes side by side can lose their bars in `ground.json`. `2027-01-01_00.30Z` and the zone `+05.30` still lose their minutes.
+   `readings` of 1,000 hosts took 798 s, where it took 477.

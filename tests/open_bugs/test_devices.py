@@ -4,6 +4,7 @@ import select
 import shutil
 import socket
 from contextlib import ExitStack, closing
+from types import SimpleNamespace
 
 from icestake.engines.device import planting
 from icestake.engines.device.config import load_config
@@ -11,11 +12,14 @@ from icestake.engines.device.disk import own_disk
 from icestake.engines.device.port import Port
 from icestake.engines.device.radio import pack
 from icestake.errors import noted_in
+from icestake.stake.gnss.mark_check import MarkCheck
 from icestake.stake.hazard_map.handheld import Handheld
+from icestake.stake.ports import DAY_S, Mark
 from tests.engines.device.conftest import CONFIG, SAFE
 from tests.engines.device.test_first_start import switch_on
 from tests.fleet.test_handheld import Team
 from tests.open_bugs.marks import expect_failure
+from tests.stake.net import MODEL
 
 
 def stake_file(folder, radio="radio"):
@@ -90,3 +94,12 @@ def test_a_stake_that_has_only_waited_in_camp_can_be_told_that_it_is_new(tmp_pat
         planting.give_word(config)
     expect_failure(request, "any disk passes for one that has been in the survey")
     assert not refusals
+
+
+def test_a_stake_that_counts_as_wiped_uses_no_receiver_that_its_mark_is_too_old_to_prove(request):
+    config = SimpleNamespace(needs_mark=True, mark=Mark(-5 * DAY_S, 0.0, 0.0))
+    (check := MarkCheck(MODEL, config.mark)).demand(config, is_new=True)
+    assert check.is_awaited and not check.is_fresh(0.0)
+    check.demand(config, is_new=False)
+    expect_failure(request, "a blank disk with a mark is taken to have lost a proof that it may never have had")
+    assert check.is_awaited
