@@ -14,7 +14,7 @@
 | among 1,000 hosts: their CPU over their stakes' | 3.1 | **1.86** | 0.5 | [one run](../hosts/a-thousand-hosts-on-sixty-three-machines.md), in which no living host was ousted and all five promises held |
 | there, the slowest 1% of `ask`: in calm; as a machine dies | 391; 462 ms | **158; 274** | 50; 100 | the same |
 | there, `check` on eight cores | 836 s | **214** | 150 | the same |
-| `.ci/run` | 34 minutes | **21,** and 26 on a loaded machine | 20 | one run each |
+| `.ci/run` | 34 minutes | 19; **21 and 26** beside other work | 20 | three runs, on three commits |
 
 ## Bugs
 
